@@ -16,6 +16,8 @@ type Link struct {
 	TheirID    string    `json:"their_client_id"` // as our chain records it
 	Theirs     *Client   `json:"their_client"`    // of ours; nil if it was not read
 	Watched    bool      `json:"watched"`         // an endpoint of that chain is known
+	// Follows is the chain id that their client has, if that is not ours.
+	Follows string `json:"their_client_follows,omitempty"`
 	// WasmHeight is how far their client has come, if it is a wasm client of which nothing else can be read.
 	WasmHeight int64 `json:"their_wasm_height,omitempty"`
 }

@@ -86,7 +86,7 @@ var suites = map[string]func(p *plan) []*job{
 	},
 	"sdk50": func(p *plan) []*job {
 		return p.goTests(goSuite{name: "sdk50", module: "lab", packages: "./e2e/wasmd", flags: []string{"-tags=slow"}, named: "SDK50",
-			networks: true, needs: p.make("build", "wasmd54", "wasmd60")})
+			networks: true, needs: p.make("build", "hermes", "wasmd54", "wasmd60")})
 	},
 	"sdk54":  func(p *plan) []*job { return p.wholeFamily("sdk54") },
 	"sdk55":  func(p *plan) []*job { return p.wholeFamily("sdk55") },

@@ -55,6 +55,12 @@ func afterwardsWithALink(t *testing.T, g guides, p *practice) {
 	sendAcross := g.take("practice.md", "Send a packet across")
 	p.do(sendAcross, "relayer2")
 	p.script("down", p.dir, "relayer2") // so that the client has expired by the time that it is to be recovered
+	// Left in flight: a packet that will arrive, one that will be refunded, and an acknowledgement.
+	p.do(`send() { hermes tx ft-transfer --src-chain $1 --dst-chain $2 --src-port transfer --src-channel channel-0 --denom $3 --amount $4 --timeout-seconds $5; }
+		send larkspur-1 sorrel-1 ulark 5 3600; send larkspur-1 sorrel-1 ulark 6 20; send sorrel-1 larkspur-1 usor 7 3600
+		until hermes keys balance --chain larkspur-1 --all | grep '7 ibc/'; do
+			hermes tx packet-recv --src-chain sorrel-1 --dst-chain larkspur-1 --src-port transfer --src-channel channel-0
+		done`, "relayer2")
 	drafted := p.pass(g, strings.Replace(g.take("list.md", "2. Propose"), "--pay 1/5", "--pay 20% --signers-vote 0.4", 1), founders...)
 	require.Regexp(t, `Every staker's yield falls by up to 20%. At today's inflation.* it goes from [\d.]+% to [\d.]+% a year`, drafted)
 	p.awaitHandoff(1, firstList...)
@@ -81,7 +87,11 @@ func afterwardsWithALink(t *testing.T, g guides, p *practice) {
 		p.do("sleep 32", "link")
 	}
 	p.spawn("hermes start", "relayer2")
-	p.do(strings.NewReplacer("larkspur-1", "larkspur-2", "grep '42", "grep '84").Replace(sendAcross), "relayer2") // the same voucher
+	p.do(strings.NewReplacer("larkspur-1", "larkspur-2", "grep '42", "grep '89").Replace(sendAcross), "relayer2") // the same voucher
+	p.do(`for chain in larkspur-2 sorrel-1; do
+			until hermes --json query packet commitments --chain $chain --port transfer --channel channel-0 | jq -es 'last.result.seqs == []'; do sleep 1; done
+		done
+		larkspurd query ibc-transfer total-escrow ulark --output json | jq -e '.amount.amount == "89"'`, "relayer2")
 	p.do(strings.Replace(g.take("courier.md", "1. Configure"), "larkspur-1", "larkspur-2", 1), "courier")
 }
 
@@ -149,9 +159,16 @@ func (p *practice) tryRecovery(g guides) {
 	p.pause("new3")
 	p.await("the stall", func(s *overview.Picture) bool { return s.Stalled() > 0 })
 	p.script("down", p.dir, "rpc2")
-	said := p.do(`SURVIVORS=$(HOME=../new1 larkspurd comet show-address) START=$(date -u -d 1min +%FT%TZ) OTHER_RPC=$CHAIN_RPC LINKS+=" --provider $PROVIDER_RPC --old-chain-may-resume"
-		`+g.take(lostSetPage, "1. Export")+g.take(lostSetPage, "2. Make the genesis file"), "rpc2")
-	require.Regexp(p.t, `(?s)executed 3 blocks.* 100% .* on meridian-1 expires`, said)
+	p.do(g.take(lostSetPage, "1. Export"), "rpc2")
+	const variables = `SURVIVORS=$(HOME=../new1 larkspurd comet show-address) START=$(date -u -d 1min +%FT%TZ) OTHER_RPC=$CHAIN_RPC LINKS+=" --provider $PROVIDER_RPC --old-chain-may-resume"
+		`
+	recovery, pay := g.take(lostSetPage, "2. Make the genesis file"), "They share"
+	if p.await("the chain", func(*overview.Picture) bool { return true }).InPower == overview.Provider { // which tells of no accounts
+		require.Contains(p.t, p.do(variables+"! "+recovery, "rpc2"), "they would not be paid")
+		p.do(`mkdir survivors; HOME=../new1 larkspurd listing --chain-id larkspur-2 --payee $(jq -r .address ../team/proposer.json) > survivors/new1.json`, "rpc2")
+		recovery, pay = strings.Replace(recovery, "--keep $SURVIVORS", "--list survivors", 1), "They share 25%"
+	}
+	require.Regexp(p.t, `(?s)executed 3 blocks.* 100% .*`+pay+`.* on meridian-1 expires`, p.do(variables+recovery, "rpc2"))
 }
 
 // amendBySigners has the survivors pass a plan with no stake bonded, while the lost are up and make no block.

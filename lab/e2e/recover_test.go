@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	upgradetypes "cosmossdk.io/x/upgrade/types"
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -100,6 +101,16 @@ func runRecover(t testing.TB, export, node string, flags ...string) (file []byte
 	return file, complaints.String(), err
 }
 
+func readRecovered(t *testing.T, file []byte) (_ *genutiltypes.AppGenesis, state types.GenesisState) {
+	genesis, err := genutiltypes.AppGenesisFromReader(bytes.NewReader(file))
+	require.NoError(t, err)
+	require.NoError(t, genesis.ValidateAndComplete())
+	var sections map[string]json.RawMessage
+	require.NoError(t, json.Unmarshal(genesis.AppState, &sections))
+	larkspur.Encoding().Codec.MustUnmarshalJSON(sections[types.ModuleName], &state)
+	return genesis, state
+}
+
 func TestARecoveryLeavesNoWayBackForTheLost(t *testing.T) {
 	t.Parallel()
 	names := numbered("v", 4)
@@ -133,14 +144,8 @@ func TestARecoveryLeavesNoWayBackForTheLost(t *testing.T) {
 			export := exportOf(t, names, c.change)
 			file, said, err := runRecover(t, export, nodeOf(t, export).Serve(t), "--keep", c.keep, "--old-chain-may-resume")
 			require.NoError(t, err, said)
-			genesis, err := genutiltypes.AppGenesisFromReader(bytes.NewReader(file))
-			require.NoError(t, err)
-			require.NoError(t, genesis.ValidateAndComplete())
+			genesis, state := readRecovered(t, file)
 			require.Equal(t, []any{"larkspur-2", int64(exportedHeight + 1), stalledAt.Add(24 * time.Hour)}, []any{genesis.ChainID, genesis.InitialHeight, genesis.GenesisTime})
-			var sections map[string]json.RawMessage
-			var state types.GenesisState
-			require.NoError(t, json.Unmarshal(genesis.AppState, &sections))
-			larkspur.Encoding().Codec.MustUnmarshalJSON(sections[types.ModuleName], &state)
 
 			want, set := listPlan(t, strings.Split(c.keep, ",")...)
 			require.Equal(t, set, state.ActiveSet.Validators)
@@ -229,6 +234,35 @@ func TestARecoveryAmidASwapIsRefusedIfTheNewSetCouldResume(t *testing.T) {
 	_, said, err = runRecover(t, export, node, "--list", roster, "--old-chain-may-resume")
 	require.NoError(t, err, said)
 	require.Regexp(t, `(?s)WARNING: the keys that are left out have 100%.*may have committed block 101 among themselves`, said)
+}
+
+func TestARecoveryKeepsWhatNoExportHas(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ extensionsFrom, wantFrom, upgradeAt, wantAt int64 }{
+		{0, 0, 5000, 5000},
+		{1, exportedHeight + 1, exportedHeight + 1, exportedHeight + 4},
+		{500, 500, 5000, 5000},
+	} {
+		export := exportOf(t, numbered("v", 4), func(*types.GenesisState) {})
+		node := nodeOf(t, export)
+		node.Params, node.Upgrade = cmttypes.DefaultConsensusParams(), &upgradetypes.Plan{Name: "v2", Height: c.upgradeAt, Info: "notes"}
+		node.Params.ABCI.VoteExtensionsEnableHeight, node.Params.Version.App = c.extensionsFrom, 3
+		file, said, err := runRecover(t, export, node.Serve(t), "--keep", "v0,v1")
+		require.NoError(t, err, said)
+		genesis, state := readRecovered(t, file)
+		node.Params.ABCI.VoteExtensionsEnableHeight = c.wantFrom
+		require.Equal(t, node.Params, genesis.Consensus.Params)
+		require.Equal(t, &types.ScheduledUpgrade{Name: "v2", Height: c.wantAt, Info: "notes"}, state.CarriedOver.GetUpgrade())
+	}
+
+	earlier := exportOf(t, numbered("v", 4), func(g *types.GenesisState) { g.Version = 4 })
+	node := nodeOf(t, earlier)
+	node.Upgrade = &upgradetypes.Plan{Name: "v2", Height: 5000}
+	file, said, err := runRecover(t, earlier, node.Serve(t), "--keep", "v0,v1")
+	require.NoError(t, err, said)
+	_, state := readRecovered(t, file)
+	require.Nil(t, state.CarriedOver, "that release's daemon would refuse it")
+	require.Contains(t, said, `cannot keep the upgrade "v2"`)
 }
 
 func TestARecoveryShowsWhyTheDaemonDoesNotStart(t *testing.T) {

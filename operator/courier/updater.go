@@ -72,7 +72,7 @@ func (l *link) survey(ctx context.Context) ([]string, Risk) {
 	}
 	ids, err := l.host.clientsOf(ctx, l.feed.chain.ID())
 	if err == nil && len(ids) == 0 {
-		return nil, Risk{NoClient, fmt.Sprintf("none of the named clients follows %s: run `changeover courier name-clients`", l.feed.chain.ID())}
+		return nil, Risk{NoClient, fmt.Sprintf("none of the named clients follows %s: run `changeover courier name-clients`, or after a restart under a new id, have them recovered", l.feed.chain.ID())}
 	}
 	return ids, riskOf(err)
 }

@@ -261,6 +261,7 @@ var cases = []ruleCase{
 	{"verifiable", Warning, "allows secp256k1eth", allowingKeys("ed25519", "secp256k1eth")},
 	{"verifiable", Sound, "", allowingKeys("ed25519", "secp256k1")},
 	{"verifiable", Warning, "could cut off: sorrel-4", func(f *Facts) { allowingKeys("secp256k1")(f); f.Links[0].TheirID = "08-wasm-3" }},
+	{"reach", Warning, "follows larkspur-0", func(f *Facts) { f.Links[0].State, f.Links[0].Follows = overview.Unreachable, "larkspur-0" }},
 	{"reach", Warning, "sorrel-4", func(f *Facts) { f.Links[0].State = overview.Unreachable }},
 	{"reach", Warning, "No endpoint", func(f *Facts) { f.Links[0].State = overview.Unwatched }},
 	{"funds", Problem, "On sorrel-4", func(f *Facts) { f.Couriers["sorrel-4"] = sdkerrors.ErrInsufficientFunds }},

@@ -68,7 +68,10 @@ func crossed(f *Facts, found *findings) {
 
 func reach(f *Facts, found *findings) {
 	for _, link := range f.Links {
-		if link.State == overview.Unreachable {
+		if link.Follows != "" {
+			found.add(Warning, "%s, on %s: its client follows %s, and takes no packet of this chain.", link.Chain, link.Route(), link.Follows).
+				mend("If this chain had that id before a restart, the governance of %s must recover %s (MsgRecoverClient).", link.Chain, link.TheirID)
+		} else if link.State == overview.Unreachable {
 			found.add(Warning, "%s, on %s: %s.", link.Chain, link.Route(), link.Detail).mend("Name an endpoint of it that answers.")
 		}
 	}

@@ -20,6 +20,9 @@ type follower struct {
 	link
 	height int64
 	client *ibcclient.Client // nil if it is no Tendermint client
+	// It was read at this endpoint of that chain, which is up to date.
+	peer     *ibcclient.Chain
+	endpoint int
 }
 
 // counterparties is what has become of each of the export's links.
@@ -30,11 +33,7 @@ type counterparties struct {
 
 // checkLinks refuses an export that lacks a block which a counterparty has accepted, since packets of that block could be paid twice.
 // So it also refuses one with a link that it cannot read, unless that is to be skipped.
-func checkLinks(ctx context.Context, network gather.Network, g *Genesis, skip []string) (found counterparties, _ error) {
-	links, err := g.links()
-	if err != nil {
-		return found, fmt.Errorf("the export's links cannot be read: %w", err)
-	}
+func checkLinks(ctx context.Context, network gather.Network, g *Genesis, links []link, skip []string) (found counterparties, _ error) {
 	read, asked := map[string]follower{}, map[string]bool{}
 	for _, peer := range append([]*ibcclient.Chain{network.Provider}, network.Links...) {
 		if peer == nil || (link{chain: peer.ID()}).isAmong(skip) {
@@ -90,6 +89,9 @@ func followersOn(ctx context.Context, peer *ibcclient.Chain, chainID string, lin
 		if err == nil {
 			var followers []follower
 			if followers, err = readFollowers(ctx, peer, chainID, links, skip); err == nil {
+				for i := range followers {
+					followers[i].peer, followers[i].endpoint = peer, endpoint
+				}
 				return followers, nil
 			}
 		}
@@ -110,7 +112,7 @@ func readFollowers(ctx context.Context, peer *ibcclient.Chain, chainID string, l
 			if err != nil {
 				return nil, err
 			}
-			followers = append(followers, follower{l, client.Height(), client})
+			followers = append(followers, follower{link: l, height: client.Height(), client: client})
 		}
 	}
 	for _, l := range links { // a contract's state is its own affair, but for its height
@@ -136,6 +138,6 @@ func (c counterparties) print(out io.Writer) {
 			f.client.Expiry().UTC().Format(time.RFC3339), state.TrustLevel.Numerator, state.TrustLevel.Denominator, state.MaxClockDrift.Seconds(), overview.Span(state.UnbondingPeriod))
 	}
 	for _, l := range c.skipped {
-		fmt.Fprintf(out, "WARNING: %s was skipped. If %s has a later block, tokens could be spent twice.\n", l.name(), cmp.Or(overview.Plain(l.chain), "its chain"))
+		fmt.Fprintf(out, "WARNING: %s was skipped. If %s has a later block, tokens could be spent twice. Its packets in flight are not carried over.\n", l.name(), cmp.Or(overview.Plain(l.chain), "its chain"))
 	}
 }

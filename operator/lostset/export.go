@@ -55,6 +55,9 @@ type Genesis struct {
 // Read takes what a daemon's export command writes.
 func Read(text []byte) (*Genesis, error) {
 	g := &Genesis{}
+	if bytes.HasPrefix(text, []byte("\x1f\x8b")) {
+		return nil, errors.New("it is compressed: unpack it with gunzip")
+	}
 	if err := json.Unmarshal(text, &g.whole); err != nil {
 		return nil, fmt.Errorf("it is not one JSON object (%w): export with --output-document, so that no log is mixed in", err)
 	}

@@ -17,22 +17,24 @@ import (
 	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 
 	"example.org/changeover/handoff"
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/operator/dashboard/gather"
+	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
 )
 
 // trialBlocks takes a trial past the first block that has a commit, and past the first set that the module could have changed.
 const trialBlocks = 3
 
-// Choices are what the survivors agree on. The same export and choices give the same file.
+// Choices are what the survivors agree on. The same export, choices and packets in flight give the same file.
 type Choices struct {
 	ChainID string
 	Start   time.Time
-	// Keep has the survivors' names or consensus addresses. Otherwise List is the new set.
+	// Keep has lists of the survivors' names or consensus addresses. Otherwise List is the new set.
 	Keep []string
 	List []types.ListedValidator
 	// Pay, unless it is set, stays as it is.
@@ -57,6 +59,7 @@ type Restart struct {
 	lostShare float64
 	mayResume bool
 	links     counterparties
+	notes     []string // on what differs from the export
 }
 
 // Make checks the choices against the old chain's nodes and counterparties, and tries the file on the daemon, whose path is absolute.
@@ -75,13 +78,17 @@ func Make(ctx context.Context, network gather.Network, daemon string, export *Ge
 	if earliest := stalled.since.Add(overview.StallAfter); c.Start.Before(earliest) {
 		return nil, fmt.Errorf("--genesis-time: the chain's clock must not go back: give %s or later", earliest.Add(time.Second).UTC().Format(time.RFC3339))
 	}
-	r := &Restart{from: export, choices: c}
-	if r.links, err = checkLinks(ctx, network, export, c.SkipLinks); err != nil {
+	r := &Restart{choices: c}
+	ibc, err := export.ibc()
+	if err != nil {
+		return nil, fmt.Errorf("the export's links cannot be read: %w", err)
+	}
+	if r.links, err = checkLinks(ctx, network, export, ibc.links, c.SkipLinks); err != nil {
 		return nil, err
 	}
-	old, err := asItIs.try(ctx, export, c.Start, 1)
+	old, err := r.open(ctx, asItIs, export, stalled.since)
 	if err != nil {
-		return nil, fmt.Errorf("%s cannot start on the export as it is: %w\nname the daemon that wrote it", daemon, err)
+		return nil, err
 	}
 	plan, err := r.plan(old)
 	if err != nil {
@@ -90,10 +97,43 @@ func Make(ctx context.Context, network gather.Network, daemon string, export *Ge
 	if err := r.checkQuorums(stalled.next); err != nil {
 		return nil, err
 	}
-	if r.File, err = export.rewrite(c.ChainID, c.Start.UTC(), plan, r.list); err != nil {
+	carried, err := r.carry(ctx, network, ibc)
+	if err != nil {
+		return nil, err
+	}
+	if r.File, err = r.from.rewrite(c.ChainID, c.Start.UTC(), plan, r.list, carried); err != nil {
 		return nil, err
 	}
 	return r, r.check(ctx, asMade)
+}
+
+func (r *Restart) note(format string, args ...any) {
+	r.notes = append(r.notes, fmt.Sprintf(format, args...))
+}
+
+// open executes the block that the old chain would have made next, on a state that its daemon can start on.
+func (r *Restart) open(ctx context.Context, t *trial, export *Genesis, next time.Time) (_ *outcome, err error) {
+	var expired int
+	if r.from, expired, err = export.withoutExpired(r.choices.Start); err != nil {
+		return nil, fmt.Errorf("the export's grants cannot be read: %w", err)
+	} else if expired > 0 {
+		r.note("Fee allowances and grants that expire by the start are left out: %s.", overview.Count(int64(expired)))
+	}
+	old, err := t.try(ctx, r.from, next, 1)
+	if err != nil && strings.Contains(err.Error(), strayCoins) {
+		var moved sdk.Coins
+		if r.from, moved, err = r.from.withoutStrayCoins(); err != nil {
+			return nil, fmt.Errorf("x/gov cannot start, since its account does not equal the deposits: %w", err)
+		}
+		r.note("x/gov cannot start with the %s that was sent to its account, so that goes to the community pool.", overview.Plain(moved.String()))
+		again := begin(ctx, t.daemon, export.ChainID, export)
+		defer again.end()
+		old, err = again.try(ctx, r.from, next, 1)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s cannot start on the export as it is: %w\nname the daemon that wrote it", t.daemon, err)
+	}
+	return old, nil
 }
 
 // CheckID insists on another id. The survivors have voted at the next height under the old one, so
@@ -118,8 +158,8 @@ func (r *Restart) plan(old *outcome) (plan types.Plan, err error) {
 			return plan, err
 		}
 	}
-	if r.list.Pay.Denominator == 0 {
-		r.list.Pay = gather.PlanOf(old.inPower).Pay()
+	if err := r.keepPay(old); err != nil {
+		return plan, err
 	}
 	rules := old.inPower.Rules
 	rules.Overlap, rules.OverlapPay = nil, nil
@@ -131,42 +171,26 @@ func (r *Restart) plan(old *outcome) (plan types.Plan, err error) {
 	return plan, plan.Validate()
 }
 
-// survivors keeps the signers' order, so that the order of the names makes no difference to the file.
-func survivors(signers []types.Signer, wanted []string) (kept []types.ListedValidator, _ error) {
-	known, chosen := map[string][]int{}, make([]bool, len(signers))
-	var names []string
-	for i, signer := range signers {
-		known[signer.Address] = append(known[signer.Address], i)
-		if signer.Name != "" && signer.Name != signer.Address {
-			known[signer.Name] = append(known[signer.Name], i)
-		}
-		names = append(names, overview.Plain(cmp.Or(signer.Name, signer.Address)))
+// keepPay refuses a list that would be paid, and has nobody to take it. Only a vote could give its members their first payees.
+func (r *Restart) keepPay(old *outcome) error {
+	var provider providertypes.Terms
+	switch source := old.inPower.Source; {
+	case r.list.Pay.Denominator != 0:
+	case source.GetTypeUrl() == sdk.MsgTypeURL(&provider) && provider.Unmarshal(source.Value) == nil:
+		r.list.Pay = types.Fraction(provider.Share())
+		r.note("That was the provider's share of the fees. A list's is of inflation too: give --pay for another.")
+	case old.signers.Source == sdk.MsgTypeURL(&types.StakingTerms{}):
+		r.note("Stakers and their validators are paid by stake, with commission, as before.")
+	default:
+		r.list.Pay = gather.PlanOf(old.inPower).Pay()
 	}
-	for _, name := range wanted {
-		matches := known[name]
-		if i := slices.IndexFunc(matches, func(i int) bool { return signers[i].Address == name }); i >= 0 { // another may have taken it as a name
-			matches = matches[i : i+1]
-		}
-		switch len(matches) {
-		case 0:
-			return nil, fmt.Errorf("--keep: %q is not in the active set, which has %s: give names or consensus addresses, or --list for newcomers", name, overview.Some(names, 20))
-		case 1:
-			chosen[matches[0]] = true
-		default:
-			return nil, fmt.Errorf("--keep: %d validators call themselves %q: give the consensus address, which its node's `comet show-address` prints", len(matches), name)
-		}
+	_, wasList := types.ListOf(old.inPower)
+	hasPayee := func(v types.ListedValidator) bool { return v.Payee != "" }
+	if len(r.choices.Keep) > 0 && !wasList && r.list.Pay.Numerator > 0 && !slices.ContainsFunc(r.list.Validators, hasPayee) {
+		return fmt.Errorf("--keep: the chain knows no account of these validators, so they would not be paid: "+
+			"have each run `listing --chain-id %s --payee ADDRESS` with the key that it has, and give --list, or else give --pay 0", r.choices.ChainID)
 	}
-	for i, signer := range signers {
-		if chosen[i] {
-			kept = append(kept, types.ListedValidator{PubKey: signer.PubKey, Power: signer.Power, Payee: signer.Payee, Name: fitted(signer.Name)})
-		}
-	}
-	return kept, nil
-}
-
-// fitted cuts a name from another source to what a list takes.
-func fitted(name string) string {
-	return strings.ToValidUTF8(name[:min(len(name), types.MaxNameBytes)], "")
+	return nil
 }
 
 func validatorsOf(signers []types.Signer) (validators []types.Validator) {
@@ -207,7 +231,7 @@ func (r *Restart) check(ctx context.Context, fresh *trial) error {
 	}
 	found, err := fresh.try(ctx, made, r.choices.Start, trialBlocks)
 	if err != nil {
-		return fmt.Errorf("the new genesis file does not start: %w", err)
+		return fmt.Errorf("the new genesis file does not start, though the export does at the time of the stall: %w", err)
 	}
 	wanted, offered := r.list.Set(), types.SetOf(validatorsOf(found.signers.Signers))
 	if found.status.HeldSince != nil {
@@ -247,6 +271,9 @@ func (r *Restart) Print(out io.Writer) {
 	if r.votes != "" {
 		fmt.Fprint(out, " They have the signers' votes in governance.")
 	}
+	for _, note := range r.notes {
+		fmt.Fprint(out, "\n", note)
+	}
 	if r.mayResume {
 		fmt.Fprintf(out, "\nWARNING: the keys that are left out have %s of the voting power, and can resume %s alone.\n", overview.Percent(r.lostShare), old)
 	} else {
@@ -255,5 +282,6 @@ func (r *Restart) Print(out io.Writer) {
 	fmt.Fprintf(out, "They may have committed block %s among themselves. No check can show that, and its transactions would be lost: tell exchanges to trust no block of %s after %s.\n",
 		overview.Count(r.from.Height+1), old, overview.Count(r.from.Height))
 	r.links.print(out)
+	fmt.Fprintf(out, "A remote signer needs an empty sign state for %s, since it may have signed block %s of %s.\n", r.choices.ChainID, overview.Count(r.from.Height+1), old)
 	fmt.Fprintf(out, "SHA-256 %x\n", sha256.Sum256(r.File))
 }

@@ -16,7 +16,7 @@ import (
 
 // rewrite makes the genesis file of a chain that a plan has handed to its list after the export's last block.
 // The plan is an ordinary one, so the list is paid and amended as any other, and proposals that were drafted before it are stale.
-func (g *Genesis) rewrite(chainID string, start time.Time, plan types.Plan, list *types.ListTerms) ([]byte, error) {
+func (g *Genesis) rewrite(chainID string, start time.Time, plan types.Plan, list *types.ListTerms, carried *types.CarriedOver) ([]byte, error) {
 	whole, consensus, state, ours := maps.Clone(g.whole), maps.Clone(g.consensus), maps.Clone(g.state), maps.Clone(g.ours)
 	var history []object
 	if ours["changeovers"] != nil {
@@ -43,6 +43,13 @@ func (g *Genesis) rewrite(chainID string, start time.Time, plan types.Plan, list
 	ours.set("active_set", active)
 	delete(ours, "leaving")
 	delete(ours, "queued")
+	if carried != nil {
+		section, err := objectOf(carried)
+		if err != nil {
+			return nil, err
+		}
+		ours.set("carried_over", section)
+	}
 	state.set(types.ModuleName, ours)
 	consensus["validators"] = validators
 	whole.set("app_state", state)

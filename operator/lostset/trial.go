@@ -29,6 +29,7 @@ type outcome struct {
 
 // A trial is a daemon's application in a scratch home. It needs no key, and leaves nothing behind.
 type trial struct {
+	daemon  string
 	home    string
 	started func() (*served.App, error)
 	abandon context.CancelFunc
@@ -43,7 +44,7 @@ func begin(ctx context.Context, daemon, chainID string, export *Genesis) *trial 
 	if len(export.whole["app_state"]) <= smallExport {
 		env = []string{"GOGC=400"}
 	}
-	t := &trial{}
+	t := &trial{daemon: daemon}
 	ctx, t.abandon = context.WithCancel(ctx)
 	t.started = sync.OnceValues(func() (_ *served.App, err error) {
 		if t.home, err = os.MkdirTemp("", "recover"); err != nil {
@@ -85,9 +86,13 @@ func run(ctx context.Context, app *served.App, g *Genesis, start time.Time, bloc
 	if err := errors.Join(g.params.ValidateBasic(), err); err != nil {
 		return nil, err
 	}
+	params := g.params
+	if params.ABCI.VoteExtensionsEnableHeight > 0 { // no key is here to sign any, and an application may fail a block that lacks them
+		params.ABCI.VoteExtensionsEnableHeight = max(params.ABCI.VoteExtensionsEnableHeight, g.Height+blocks)
+	}
 	if _, err := app.InitChain(ctx, &abci.RequestInitChain{
-		ChainId: g.ChainID, Time: start, InitialHeight: g.Height + 1, AppStateBytes: g.whole["app_state"],
-		ConsensusParams: new(g.params.ToProto()), Validators: cmttypes.TM2PB.ValidatorUpdates(set), // the SDK refuses a set that is not the module's
+		ChainId: g.ChainID, Time: start, InitialHeight: g.Height + 1, AppStateBytes: encode(g.state),
+		ConsensusParams: new(params.ToProto()), Validators: cmttypes.TM2PB.ValidatorUpdates(set), // the SDK refuses a set that is not the module's
 	}); err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ package wasmd
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -47,6 +48,7 @@ func TestWasmdAdoptsTheModuleAndChangesHands(t *testing.T) {
 }
 
 type story struct {
+	chain     string // if its id is not chainID
 	old, new  []*node
 	proposals uint64
 	user      *node // whose keyring has the key that holds most of the stake
@@ -55,6 +57,8 @@ type story struct {
 	queue     string // the pinned contract, which keeps a list of numbers
 	queued    int
 }
+
+func (s *story) id() string { return cmp.Or(s.chain, chainID) }
 
 func (s *story) all() []*node { return slices.Concat(s.old, s.new) }
 
@@ -75,7 +79,7 @@ func (s *story) found(t *testing.T, daemon string) {
 	s.gov, err = bech32.ConvertAndEncode("wasm", authtypes.NewModuleAddress("gov"))
 	require.NoError(t, err)
 
-	s.user.edit("genesis.json", `"voting_period": "172800s"`, `"voting_period": "3s"`, `"expedited_voting_period": "86400s"`, `"expedited_voting_period": "1s"`,
+	s.user.edit("genesis.json", chainID, s.id(), `"voting_period": "172800s"`, `"voting_period": "3s"`, `"expedited_voting_period": "86400s"`, `"expedited_voting_period": "1s"`,
 		`"max_age_duration": "172800000000000"`, `"max_age_duration": "1814400000000000"`)
 	for _, n := range s.old {
 		n.run(append([]string{"keys", "add", "operator"}, asOperator...)...)
@@ -84,7 +88,7 @@ func (s *story) found(t *testing.T, daemon string) {
 	require.NoError(t, os.Mkdir(s.user.path("config", "gentx"), 0o700))
 	s.shareGenesis(t)
 	for i, stake := range []string{"600000000stake", "400000000stake"} {
-		s.old[i].run(append([]string{"genesis", "gentx", "operator", stake, "--chain-id", chainID,
+		s.old[i].run(append([]string{"genesis", "gentx", "operator", stake, "--chain-id", s.id(),
 			"--output-document", s.user.path("config", "gentx", s.old[i].name+".json")}, asOperator...)...)
 	}
 	s.user.run("genesis", "collect-gentxs")
@@ -103,7 +107,7 @@ func (s *story) shareGenesis(t *testing.T) {
 
 func (s *story) tx(args ...string) string {
 	return s.user.run(slices.Concat([]string{"tx"}, args, asOperator,
-		[]string{"--from", "operator", "--chain-id", chainID, "--node", s.entry.config.RPC.ListenAddress, "--gas", "20000000", "--yes", "-o", "json"})...)
+		[]string{"--from", "operator", "--chain-id", s.id(), "--node", s.entry.config.RPC.ListenAddress, "--gas", "20000000", "--yes", "-o", "json"})...)
 }
 
 // send waits for a transaction to succeed, and returns its events' attributes.
@@ -139,9 +143,15 @@ func (s *story) send(t *testing.T, args ...string) map[string]string {
 // pass has governance send a message. The vote is in the proposal's own transaction, so that it is never too late.
 func (s *story) pass(t *testing.T, kind, fields string) {
 	t.Helper()
+	s.passAs(t, "authority", kind, fields)
+}
+
+// passAs is for a message that has another field for its sender.
+func (s *story) passAs(t *testing.T, sender, kind, fields string) {
+	t.Helper()
 	var draft map[string]any
 	require.NoError(t, json.Unmarshal([]byte(s.tx("gov", "submit-proposal", "--generate-only", writeFile(t,
-		`{"title": "A title", "summary": "A summary", "deposit": "10000000stake", "messages": [{"@type": %q, "authority": %q, %s}]}`, kind, s.gov, fields))), &draft))
+		`{"title": "A title", "summary": "A summary", "deposit": "10000000stake", "messages": [{"@type": %q, %q: %q, %s}]}`, kind, sender, s.gov, fields))), &draft))
 	s.proposals++
 	body := draft["body"].(map[string]any)
 	proposal := body["messages"].([]any)[0].(map[string]any)

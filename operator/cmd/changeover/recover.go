@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -29,7 +30,7 @@ func recoverCommand() *cobra.Command {
 		Use:   "recover EXPORT.json --daemon PROGRAM --chain-id ID --genesis-time TIME (--keep NAMES | --list ROSTER)",
 		Short: "Turn an export into a genesis file for other validators, when a set is lost for good",
 		Long: `Turn the export of a stalled chain into a genesis file for its surviving validators, or for a new list. This is a hard fork:
-use it only if a third of the voting power will never come back. The same export and flags always give the same file.
+use it only if a third of the voting power will never come back. The same export and flags give the same file, while no relayer runs.
 
 It refuses the old chain id, a chain that runs or could, and an export that lacks a block which any named node or
 counterparty has. It then starts the daemon on the file in a scratch folder, with no key, and executes three blocks.
@@ -56,7 +57,7 @@ A last block that only the lost validators saw is beyond any check.
 	flags.StringVar(&f.daemon, "daemon", "", "the chain's `PROGRAM`, which wrote the export")
 	flags.StringVar(&f.ChainID, "chain-id", "", "the new `ID`, such as larkspur-2 after larkspur-1")
 	flags.StringVar(&f.start, "genesis-time", "", "the `TIME` from which nodes make blocks, such as 2030-01-01T15:00:00Z")
-	flags.Var((*commas.List)(&f.Keep), "keep", "the survivors' `NAMES` or consensus addresses; they keep their powers and payees")
+	flags.StringArrayVar(&f.Keep, "keep", nil, "the survivors' `NAMES` or consensus addresses; they keep their powers and payees")
 	flags.StringVar(&f.list, "list", "", "instead, the `ROSTER` of a new list, whose listings are for the new id")
 	flags.Var((*fraction)(&f.Pay), "pay", "the signers' share of the fees and inflation (default: as in the plan in power)")
 	flags.BoolVar(&f.OldChainMayResume, "old-chain-may-resume", false, "accept that the keys which are left out have a quorum on the old chain")
@@ -66,7 +67,7 @@ A last block that only the lost validators saw is beyond any check.
 
 // restart finds what is wrong with the flags and the file before it asks any chain.
 func (f *recoverFlags) restart(ctx context.Context, path string) (_ *lostset.Restart, err error) {
-	if (len(f.Keep) == 0) == (f.list == "") {
+	if (len(commas.Split(strings.Join(f.Keep, ","))) == 0) == (f.list == "") {
 		return nil, errors.New("the new validators must be named in one way: give --keep NAMES, or --list ROSTER")
 	}
 	if f.Start, err = time.Parse(time.RFC3339, f.start); err != nil {
@@ -95,7 +96,7 @@ func (f *recoverFlags) restart(ctx context.Context, path string) (_ *lostset.Res
 		if err != nil {
 			return nil, fmt.Errorf("the roster cannot be used:\n%w\nhave each validator publish a listing with `listing --chain-id %s`", err, f.ChainID)
 		}
-		f.List = published.Validators()
+		f.Keep, f.List = nil, published.Validators()
 	}
 	network, err := f.where.dial(ctx)
 	if err != nil {

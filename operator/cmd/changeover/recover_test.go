@@ -64,6 +64,7 @@ func TestARecoveryThatCouldLoseABlockOrForkIsRefused(t *testing.T) {
 	refused("may have a later block", export, stalled, "--node", gone.URL)
 	refused("without --for-zero-height", strings.Replace(export, fmt.Sprint(": ", height+1), ": 0", 1), stalled)
 	refused("no state of x/changeover", strings.Replace(export, "changeover", "bank", 1), stalled)
+	refused("unpack it", "\x1f\x8b\x08"+export, stalled)
 	refused("so that no log is mixed in", "INF exporting\n"+export, stalled)
 	refused("may have a later block", export, stalled, "--node", nodeAt(t, id, 0, time.Hour))
 	refused("differ on block", export, stalled, "--node", nodeAt(t, id, height, 2*time.Hour))

@@ -3,6 +3,7 @@ package gather
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
@@ -96,7 +97,7 @@ func (g *Gatherer) readLink(ctx context.Context, r route) (overview.Link, error)
 	if link.IsForeign() && !ibcclient.IsWasm(r.theirs) {
 		return link, nil
 	}
-	if link.Theirs, err = g.readTheirs(ctx, peer, r.theirs); link.IsForeign() {
+	if link.Theirs, err = g.readTheirs(ctx, peer, r.theirs, &link); link.IsForeign() {
 		link.WasmHeight, _ = peer.WasmHeight(ctx, r.theirs) // if that fails too, it is reported as not seen
 	} else if err != nil {
 		link.Detail = Brief(err)
@@ -104,13 +105,14 @@ func (g *Gatherer) readLink(ctx context.Context, r route) (overview.Link, error)
 	return link, nil
 }
 
-func (g *Gatherer) readTheirs(ctx context.Context, peer *ibcclient.Chain, id string) (*overview.Client, error) {
+func (g *Gatherer) readTheirs(ctx context.Context, peer *ibcclient.Chain, id string, link *overview.Link) (*overview.Client, error) {
 	client, err := peer.Client(ctx, id)
 	if err != nil {
 		return nil, err
 	}
 	if client.State.ChainId != g.Chain.ID() {
-		return nil, errors.New("its " + id + " follows another chain, so this link leads to an impostor")
+		link.Follows = overview.Plain(client.State.ChainId)
+		return nil, fmt.Errorf("its %s follows %.50s, so it awaits recovery after our restart, or is an impostor", link.TheirID, link.Follows)
 	}
 	access, err := peer.Access(ctx, id)
 	if err != nil {

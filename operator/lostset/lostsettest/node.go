@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	upgradetypes "cosmossdk.io/x/upgrade/types"
+	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/p2p"
 	cmtversion "github.com/cometbft/cometbft/proto/tendermint/version"
@@ -27,6 +29,9 @@ type Node struct {
 	Time, Signed time.Time
 	// Next is the set that was to sign the next block.
 	Next []*cmttypes.Validator
+	// Params are CometBFT's defaults unless they are set.
+	Params  *cmttypes.ConsensusParams
+	Upgrade *upgradetypes.Plan
 }
 
 // Serve gives its address.
@@ -69,6 +74,11 @@ func (n Node) answer(call rpctypes.RPCRequest) (any, error) {
 				BlockIDFlag: cmttypes.BlockIDFlagCommit, ValidatorAddress: header.ProposerAddress, Timestamp: cmp.Or(n.Signed, n.Time).UTC(), Signature: []byte{1},
 			}},
 		}, false), nil
+	case "consensus_params":
+		return &coretypes.ResultConsensusParams{BlockHeight: n.Height + 1, ConsensusParams: *cmp.Or(n.Params, cmttypes.DefaultConsensusParams())}, nil
+	case "abci_query":
+		plan, err := (&upgradetypes.QueryCurrentPlanResponse{Plan: n.Upgrade}).Marshal()
+		return &coretypes.ResultABCIQuery{Response: abci.ResponseQuery{Height: n.Height, Value: plan}}, err
 	case "validators":
 		var params struct {
 			Page int `json:"page,string"`

@@ -52,6 +52,8 @@ type GenesisState struct {
 	Resignations []Resignation `protobuf:"bytes,49,rep,name=resignations,proto3" json:"resignations"`
 	// Changes to a list that passed while a swap was being made. They begin in the block after the switch.
 	Queued *Changeover `protobuf:"bytes,50,opt,name=queued,proto3" json:"queued,omitempty"`
+	// No export has this. `changeover recover` fills it in from the former chain's nodes.
+	CarriedOver *CarriedOver `protobuf:"bytes,80,opt,name=carried_over,json=carriedOver,proto3" json:"carried_over,omitempty"`
 }
 
 func (m *GenesisState) Reset()         { *m = GenesisState{} }
@@ -213,6 +215,234 @@ func (m *GenesisState) GetQueued() *Changeover {
 	return nil
 }
 
+func (m *GenesisState) GetCarriedOver() *CarriedOver {
+	if m != nil {
+		return m.CarriedOver
+	}
+	return nil
+}
+
+// CarriedOver is what a restart from an export would lose, since its own module exports none of it.
+type CarriedOver struct {
+	Upgrade *ScheduledUpgrade `protobuf:"bytes,1,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
+	// Those of IBC packets and acknowledgements in flight. The first block emits them, so that relayers find them on this chain.
+	PacketEvents []PacketEvent `protobuf:"bytes,2,rep,name=packet_events,json=packetEvents,proto3" json:"packet_events"`
+}
+
+func (m *CarriedOver) Reset()         { *m = CarriedOver{} }
+func (m *CarriedOver) String() string { return proto.CompactTextString(m) }
+func (*CarriedOver) ProtoMessage()    {}
+func (*CarriedOver) Descriptor() ([]byte, []int) {
+	return fileDescriptor_1f5f4997fed211e0, []int{1}
+}
+func (m *CarriedOver) XXX_Unmarshal(b []byte) error {
+	return m.Unmarshal(b)
+}
+func (m *CarriedOver) XXX_Marshal(b []byte, deterministic bool) ([]byte, error) {
+	if deterministic {
+		return xxx_messageInfo_CarriedOver.Marshal(b, m, deterministic)
+	} else {
+		b = b[:cap(b)]
+		n, err := m.MarshalToSizedBuffer(b)
+		if err != nil {
+			return nil, err
+		}
+		return b[:n], nil
+	}
+}
+func (m *CarriedOver) XXX_Merge(src proto.Message) {
+	xxx_messageInfo_CarriedOver.Merge(m, src)
+}
+func (m *CarriedOver) XXX_Size() int {
+	return m.Size()
+}
+func (m *CarriedOver) XXX_DiscardUnknown() {
+	xxx_messageInfo_CarriedOver.DiscardUnknown(m)
+}
+
+var xxx_messageInfo_CarriedOver proto.InternalMessageInfo
+
+func (m *CarriedOver) GetUpgrade() *ScheduledUpgrade {
+	if m != nil {
+		return m.Upgrade
+	}
+	return nil
+}
+
+func (m *CarriedOver) GetPacketEvents() []PacketEvent {
+	if m != nil {
+		return m.PacketEvents
+	}
+	return nil
+}
+
+// ScheduledUpgrade is a plan of x/upgrade's.
+type ScheduledUpgrade struct {
+	Name   string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Height int64  `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	Info   string `protobuf:"bytes,3,opt,name=info,proto3" json:"info,omitempty"`
+}
+
+func (m *ScheduledUpgrade) Reset()         { *m = ScheduledUpgrade{} }
+func (m *ScheduledUpgrade) String() string { return proto.CompactTextString(m) }
+func (*ScheduledUpgrade) ProtoMessage()    {}
+func (*ScheduledUpgrade) Descriptor() ([]byte, []int) {
+	return fileDescriptor_1f5f4997fed211e0, []int{2}
+}
+func (m *ScheduledUpgrade) XXX_Unmarshal(b []byte) error {
+	return m.Unmarshal(b)
+}
+func (m *ScheduledUpgrade) XXX_Marshal(b []byte, deterministic bool) ([]byte, error) {
+	if deterministic {
+		return xxx_messageInfo_ScheduledUpgrade.Marshal(b, m, deterministic)
+	} else {
+		b = b[:cap(b)]
+		n, err := m.MarshalToSizedBuffer(b)
+		if err != nil {
+			return nil, err
+		}
+		return b[:n], nil
+	}
+}
+func (m *ScheduledUpgrade) XXX_Merge(src proto.Message) {
+	xxx_messageInfo_ScheduledUpgrade.Merge(m, src)
+}
+func (m *ScheduledUpgrade) XXX_Size() int {
+	return m.Size()
+}
+func (m *ScheduledUpgrade) XXX_DiscardUnknown() {
+	xxx_messageInfo_ScheduledUpgrade.DiscardUnknown(m)
+}
+
+var xxx_messageInfo_ScheduledUpgrade proto.InternalMessageInfo
+
+func (m *ScheduledUpgrade) GetName() string {
+	if m != nil {
+		return m.Name
+	}
+	return ""
+}
+
+func (m *ScheduledUpgrade) GetHeight() int64 {
+	if m != nil {
+		return m.Height
+	}
+	return 0
+}
+
+func (m *ScheduledUpgrade) GetInfo() string {
+	if m != nil {
+		return m.Info
+	}
+	return ""
+}
+
+// PacketEvent is as ibc-go emitted it.
+type PacketEvent struct {
+	Type       string            `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
+	Attributes []PacketAttribute `protobuf:"bytes,2,rep,name=attributes,proto3" json:"attributes"`
+}
+
+func (m *PacketEvent) Reset()         { *m = PacketEvent{} }
+func (m *PacketEvent) String() string { return proto.CompactTextString(m) }
+func (*PacketEvent) ProtoMessage()    {}
+func (*PacketEvent) Descriptor() ([]byte, []int) {
+	return fileDescriptor_1f5f4997fed211e0, []int{3}
+}
+func (m *PacketEvent) XXX_Unmarshal(b []byte) error {
+	return m.Unmarshal(b)
+}
+func (m *PacketEvent) XXX_Marshal(b []byte, deterministic bool) ([]byte, error) {
+	if deterministic {
+		return xxx_messageInfo_PacketEvent.Marshal(b, m, deterministic)
+	} else {
+		b = b[:cap(b)]
+		n, err := m.MarshalToSizedBuffer(b)
+		if err != nil {
+			return nil, err
+		}
+		return b[:n], nil
+	}
+}
+func (m *PacketEvent) XXX_Merge(src proto.Message) {
+	xxx_messageInfo_PacketEvent.Merge(m, src)
+}
+func (m *PacketEvent) XXX_Size() int {
+	return m.Size()
+}
+func (m *PacketEvent) XXX_DiscardUnknown() {
+	xxx_messageInfo_PacketEvent.DiscardUnknown(m)
+}
+
+var xxx_messageInfo_PacketEvent proto.InternalMessageInfo
+
+func (m *PacketEvent) GetType() string {
+	if m != nil {
+		return m.Type
+	}
+	return ""
+}
+
+func (m *PacketEvent) GetAttributes() []PacketAttribute {
+	if m != nil {
+		return m.Attributes
+	}
+	return nil
+}
+
+// PacketAttribute is one of an event's.
+type PacketAttribute struct {
+	Key   string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value string `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+}
+
+func (m *PacketAttribute) Reset()         { *m = PacketAttribute{} }
+func (m *PacketAttribute) String() string { return proto.CompactTextString(m) }
+func (*PacketAttribute) ProtoMessage()    {}
+func (*PacketAttribute) Descriptor() ([]byte, []int) {
+	return fileDescriptor_1f5f4997fed211e0, []int{4}
+}
+func (m *PacketAttribute) XXX_Unmarshal(b []byte) error {
+	return m.Unmarshal(b)
+}
+func (m *PacketAttribute) XXX_Marshal(b []byte, deterministic bool) ([]byte, error) {
+	if deterministic {
+		return xxx_messageInfo_PacketAttribute.Marshal(b, m, deterministic)
+	} else {
+		b = b[:cap(b)]
+		n, err := m.MarshalToSizedBuffer(b)
+		if err != nil {
+			return nil, err
+		}
+		return b[:n], nil
+	}
+}
+func (m *PacketAttribute) XXX_Merge(src proto.Message) {
+	xxx_messageInfo_PacketAttribute.Merge(m, src)
+}
+func (m *PacketAttribute) XXX_Size() int {
+	return m.Size()
+}
+func (m *PacketAttribute) XXX_DiscardUnknown() {
+	xxx_messageInfo_PacketAttribute.DiscardUnknown(m)
+}
+
+var xxx_messageInfo_PacketAttribute proto.InternalMessageInfo
+
+func (m *PacketAttribute) GetKey() string {
+	if m != nil {
+		return m.Key
+	}
+	return ""
+}
+
+func (m *PacketAttribute) GetValue() string {
+	if m != nil {
+		return m.Value
+	}
+	return ""
+}
+
 // Offence is misbehaviour that a block has had evidence of, as CometBFT reported it.
 type Offence struct {
 	// A tendermint.abci.MisbehaviorType.
@@ -229,7 +459,7 @@ func (m *Offence) Reset()         { *m = Offence{} }
 func (m *Offence) String() string { return proto.CompactTextString(m) }
 func (*Offence) ProtoMessage()    {}
 func (*Offence) Descriptor() ([]byte, []int) {
-	return fileDescriptor_1f5f4997fed211e0, []int{1}
+	return fileDescriptor_1f5f4997fed211e0, []int{5}
 }
 func (m *Offence) XXX_Unmarshal(b []byte) error {
 	return m.Unmarshal(b)
@@ -302,58 +532,72 @@ func (m *Offence) GetSource() *SourceRef {
 
 func init() {
 	proto.RegisterType((*GenesisState)(nil), "changeover.v1.GenesisState")
+	proto.RegisterType((*CarriedOver)(nil), "changeover.v1.CarriedOver")
+	proto.RegisterType((*ScheduledUpgrade)(nil), "changeover.v1.ScheduledUpgrade")
+	proto.RegisterType((*PacketEvent)(nil), "changeover.v1.PacketEvent")
+	proto.RegisterType((*PacketAttribute)(nil), "changeover.v1.PacketAttribute")
 	proto.RegisterType((*Offence)(nil), "changeover.v1.Offence")
 }
 
 func init() { proto.RegisterFile("changeover/v1/genesis.proto", fileDescriptor_1f5f4997fed211e0) }
 
 var fileDescriptor_1f5f4997fed211e0 = []byte{
-	// 706 bytes of a gzipped FileDescriptorProto
-	0x1f, 0x8b, 0x08, 0x00, 0x00, 0x00, 0x00, 0x00, 0x02, 0xff, 0x8c, 0x54, 0xcd, 0x6e, 0x1a, 0x3f,
-	0x10, 0x67, 0x03, 0x81, 0x60, 0x20, 0x07, 0x2b, 0xfa, 0xcb, 0x21, 0x11, 0x59, 0xe5, 0xb4, 0xf9,
-	0xb7, 0x85, 0x90, 0x4a, 0x55, 0xa5, 0x7e, 0x48, 0x21, 0x6d, 0xda, 0xaa, 0xad, 0x8a, 0xcc, 0xad,
-	0x17, 0xb4, 0x81, 0x61, 0x63, 0x75, 0xb1, 0xb7, 0xb6, 0xa1, 0xe4, 0x2d, 0xfa, 0x58, 0x39, 0xe6,
-	0xd8, 0x53, 0x55, 0x25, 0x8f, 0xd1, 0x4b, 0xb5, 0x5e, 0x2f, 0x2c, 0x94, 0x48, 0xbd, 0x79, 0xe6,
-	0xf7, 0x61, 0xcf, 0x8c, 0x6d, 0xb4, 0x37, 0xb8, 0xf4, 0x79, 0x00, 0x62, 0x0a, 0xb2, 0x35, 0x6d,
-	0xb7, 0x02, 0xe0, 0xa0, 0x98, 0x6a, 0x46, 0x52, 0x68, 0x81, 0x6b, 0x0b, 0xb0, 0x39, 0x6d, 0xd7,
-	0x1b, 0xcb, 0xdc, 0x0c, 0x68, 0xe8, 0xf5, 0xfd, 0x65, 0x1c, 0xa6, 0x6c, 0x08, 0x7c, 0x00, 0x16,
-	0xad, 0x2f, 0xa3, 0x23, 0x21, 0xc7, 0x73, 0xe5, 0xca, 0x29, 0x22, 0xff, 0x4a, 0x8a, 0x30, 0xbc,
-	0x07, 0x94, 0x62, 0xc4, 0x42, 0x58, 0x0f, 0x2a, 0x16, 0x70, 0x90, 0xf6, 0xfc, 0xf5, 0x9d, 0x40,
-	0x04, 0xc2, 0x2c, 0x5b, 0xf1, 0x2a, 0xc9, 0x1e, 0xfe, 0x2e, 0xa1, 0xea, 0x9b, 0xa4, 0xce, 0x9e,
-	0xf6, 0x35, 0xe0, 0x53, 0x54, 0x59, 0xb8, 0x28, 0xe2, 0xb8, 0x79, 0xaf, 0x72, 0xb2, 0xdb, 0x5c,
-	0x2a, 0xbe, 0x79, 0x36, 0x8f, 0x3a, 0x85, 0xeb, 0x9f, 0x07, 0x39, 0x9a, 0xd5, 0xe0, 0x17, 0x08,
-	0xf9, 0x03, 0xcd, 0xa6, 0xd0, 0x57, 0xa0, 0xc9, 0x86, 0xeb, 0x78, 0x95, 0x13, 0xb2, 0xe2, 0x70,
-	0x6a, 0x08, 0x3d, 0xd0, 0xd6, 0xa0, 0xec, 0xa7, 0x09, 0x4c, 0x50, 0x29, 0xb6, 0x61, 0x82, 0x93,
-	0x4d, 0xd7, 0xf1, 0x0a, 0x34, 0x0d, 0xf1, 0x3e, 0x2a, 0x33, 0x3e, 0x98, 0x8c, 0x2f, 0x80, 0x6b,
-	0xb2, 0xe3, 0x3a, 0x5e, 0x99, 0x2e, 0x12, 0xf8, 0x19, 0x2a, 0xd9, 0x5e, 0x11, 0xcf, 0xec, 0xb9,
-	0xb7, 0xb2, 0x67, 0x37, 0x41, 0x4d, 0x9d, 0x76, 0xdb, 0x54, 0x11, 0x8b, 0x6d, 0xbb, 0xc8, 0x91,
-	0x29, 0x79, 0x55, 0xdc, 0x33, 0x28, 0x85, 0x81, 0x90, 0xc3, 0x54, 0x6c, 0x15, 0xf8, 0x2d, 0xda,
-	0x4e, 0x26, 0xd8, 0x4f, 0x3d, 0xce, 0xd7, 0x7a, 0x9c, 0x1b, 0x52, 0xe2, 0x64, 0x3d, 0x6a, 0xa3,
-	0x4c, 0x4e, 0xe1, 0x0e, 0xaa, 0x8e, 0x99, 0x52, 0x30, 0xec, 0x47, 0x7e, 0x00, 0x8a, 0xfc, 0xbf,
-	0xb6, 0xfd, 0x1f, 0x0d, 0xa5, 0xeb, 0x07, 0x69, 0x19, 0x95, 0xf1, 0x3c, 0xa3, 0xf0, 0x4b, 0x54,
-	0x96, 0x42, 0xfb, 0x9a, 0x09, 0xae, 0xc8, 0x03, 0x63, 0x50, 0x5f, 0x31, 0x78, 0x0f, 0x57, 0xd4,
-	0x52, 0xd2, 0xfe, 0xcf, 0x25, 0xf8, 0x39, 0x42, 0x13, 0x1e, 0x4d, 0x38, 0x53, 0x97, 0x30, 0x24,
-	0x0f, 0x8d, 0xc1, 0x7f, 0x2b, 0x06, 0x9f, 0x46, 0xa3, 0xf8, 0x36, 0x5b, 0x71, 0x86, 0x8f, 0xcf,
-	0xd0, 0x76, 0x7a, 0xd7, 0xfb, 0x21, 0x1b, 0x33, 0x4d, 0xb8, 0x19, 0xc6, 0xfe, 0x8a, 0xc3, 0x6b,
-	0x4b, 0xfa, 0x10, 0x73, 0x68, 0x0d, 0xb2, 0x21, 0x7e, 0x82, 0x4a, 0x12, 0x22, 0x21, 0xb5, 0x22,
-	0xe2, 0x1f, 0xf6, 0x4f, 0xc9, 0xf1, 0xd5, 0x09, 0xc1, 0x9f, 0x32, 0x1e, 0x90, 0x47, 0x6e, 0xde,
-	0xab, 0xd2, 0x34, 0xc4, 0xe7, 0xa8, 0x16, 0xcf, 0x86, 0xf1, 0xa0, 0xcf, 0xf8, 0x48, 0x28, 0xd2,
-	0x5c, 0x7b, 0x45, 0x7a, 0x09, 0xe7, 0x5d, 0x4c, 0xb1, 0xe6, 0x55, 0x95, 0xc9, 0xe1, 0x5d, 0xb4,
-	0xa5, 0x67, 0x7d, 0x39, 0x09, 0x41, 0x91, 0x96, 0xeb, 0x78, 0x5b, 0xb4, 0xa4, 0x67, 0x34, 0x0e,
-	0xf1, 0x53, 0xb4, 0x65, 0x9f, 0xa3, 0x22, 0xc7, 0x6b, 0x4f, 0xdd, 0x4d, 0x60, 0x6b, 0x3c, 0x67,
-	0xe3, 0x57, 0xa8, 0x2a, 0x21, 0xde, 0xc6, 0x0e, 0xad, 0xbd, 0x76, 0x68, 0x74, 0x41, 0x49, 0x8f,
-	0x96, 0x55, 0xe1, 0x36, 0x2a, 0x7e, 0x9d, 0xc0, 0x04, 0x86, 0xe4, 0xc4, 0xd4, 0x76, 0xff, 0xa3,
-	0xa5, 0x96, 0x78, 0x78, 0xe3, 0xa0, 0x92, 0x6d, 0x25, 0xc6, 0xa8, 0xa0, 0xaf, 0x22, 0x20, 0x8e,
-	0xeb, 0x78, 0x9b, 0xd4, 0xac, 0xe3, 0x7e, 0xfa, 0xc3, 0xa1, 0x04, 0xa5, 0xcc, 0x33, 0xae, 0xd2,
-	0x34, 0xc4, 0x3b, 0x68, 0x33, 0x12, 0xdf, 0x40, 0x92, 0xbc, 0xeb, 0x78, 0x79, 0x9a, 0x04, 0xf8,
-	0x00, 0x55, 0xb4, 0xd0, 0x7e, 0xd8, 0x4f, 0xb0, 0x82, 0xc1, 0x90, 0x49, 0x75, 0x0d, 0xa1, 0x89,
-	0x36, 0x7c, 0x6d, 0x9e, 0xf5, 0xdf, 0x5f, 0x42, 0x27, 0x14, 0x83, 0x2f, 0x71, 0x97, 0x6d, 0x75,
-	0x1b, 0xbe, 0xc6, 0xc7, 0xa8, 0xa8, 0xc4, 0x44, 0x0e, 0x80, 0x14, 0xd7, 0x6a, 0x7a, 0x06, 0xa4,
-	0x30, 0xa2, 0x96, 0xd7, 0x39, 0xbb, 0xbe, 0x6d, 0x38, 0x37, 0xb7, 0x0d, 0xe7, 0xd7, 0x6d, 0xc3,
-	0xf9, 0x7e, 0xd7, 0xc8, 0xdd, 0xdc, 0x35, 0x72, 0x3f, 0xee, 0x1a, 0xb9, 0xcf, 0x47, 0x30, 0xf3,
-	0xc7, 0x51, 0x08, 0x4d, 0x21, 0x83, 0xcc, 0x7f, 0xdd, 0x9a, 0x65, 0x83, 0xb8, 0x6c, 0x75, 0x51,
-	0x34, 0x9f, 0xe3, 0xe3, 0x3f, 0x01, 0x00, 0x00, 0xff, 0xff, 0xa1, 0x72, 0xbb, 0x9e, 0x11, 0x06,
-	0x00, 0x00,
+	// 880 bytes of a gzipped FileDescriptorProto
+	0x1f, 0x8b, 0x08, 0x00, 0x00, 0x00, 0x00, 0x00, 0x02, 0xff, 0x8c, 0x55, 0xdd, 0x6e, 0xe3, 0x44,
+	0x14, 0xae, 0x9b, 0xb6, 0x69, 0x4e, 0xd2, 0x65, 0x35, 0xaa, 0x56, 0xb3, 0xd9, 0x2a, 0x8d, 0x72,
+	0x95, 0xe5, 0x27, 0xd9, 0x16, 0x09, 0xb1, 0x82, 0x45, 0x6a, 0xbb, 0x2d, 0x20, 0x40, 0x1b, 0x4d,
+	0xc4, 0x0d, 0x37, 0xd1, 0xd4, 0x3e, 0x71, 0xac, 0x3a, 0x1e, 0x33, 0x33, 0x0e, 0xed, 0x53, 0xc0,
+	0xf3, 0xf0, 0x04, 0x7b, 0xd9, 0x4b, 0xae, 0x10, 0x6a, 0x5f, 0x04, 0xcd, 0x78, 0x9c, 0x38, 0x26,
+	0x2b, 0x71, 0x37, 0xe7, 0x7c, 0x3f, 0xe7, 0x9c, 0xf9, 0xb1, 0xe1, 0x85, 0x3f, 0xe3, 0x49, 0x88,
+	0x62, 0x81, 0x72, 0xb8, 0x38, 0x19, 0x86, 0x98, 0xa0, 0x8a, 0xd4, 0x20, 0x95, 0x42, 0x0b, 0x72,
+	0xb0, 0x02, 0x07, 0x8b, 0x93, 0x76, 0x67, 0x9d, 0x5b, 0x02, 0x2d, 0xbd, 0x7d, 0xb4, 0x8e, 0xe3,
+	0x22, 0x0a, 0x30, 0xf1, 0xd1, 0xa1, 0xed, 0x75, 0x74, 0x2a, 0xe4, 0x7c, 0xa9, 0xac, 0x74, 0x91,
+	0xf2, 0x3b, 0x29, 0xe2, 0xf8, 0x03, 0xa0, 0x14, 0xd3, 0x28, 0xc6, 0xcd, 0xa0, 0x8a, 0xc2, 0x04,
+	0xa5, 0xeb, 0xbf, 0x7d, 0x18, 0x8a, 0x50, 0xd8, 0xe5, 0xd0, 0xac, 0xf2, 0x6c, 0xef, 0xcf, 0x7d,
+	0x68, 0x7d, 0x9b, 0xcf, 0x39, 0xd6, 0x5c, 0x23, 0x39, 0x83, 0xe6, 0xca, 0x45, 0x51, 0xaf, 0x5b,
+	0xeb, 0x37, 0x4f, 0x9f, 0x0f, 0xd6, 0x86, 0x1f, 0x5c, 0x2c, 0xa3, 0xf3, 0x9d, 0xf7, 0x7f, 0x1f,
+	0x6f, 0xb1, 0xb2, 0x86, 0xbc, 0x01, 0xe0, 0xbe, 0x8e, 0x16, 0x38, 0x51, 0xa8, 0xe9, 0x76, 0xd7,
+	0xeb, 0x37, 0x4f, 0x69, 0xc5, 0xe1, 0xcc, 0x12, 0xc6, 0xa8, 0x9d, 0x41, 0x83, 0x17, 0x09, 0x42,
+	0xa1, 0x6e, 0x6c, 0x22, 0x91, 0xd0, 0xdd, 0xae, 0xd7, 0xdf, 0x61, 0x45, 0x48, 0x8e, 0xa0, 0x11,
+	0x25, 0x7e, 0x36, 0xbf, 0xc6, 0x44, 0xd3, 0xc3, 0xae, 0xd7, 0x6f, 0xb0, 0x55, 0x82, 0x7c, 0x05,
+	0x75, 0xb7, 0x57, 0xb4, 0x6f, 0x6b, 0xbe, 0xa8, 0xd4, 0x1c, 0xe5, 0xa8, 0x9d, 0xd3, 0x95, 0x2d,
+	0x14, 0x46, 0xec, 0xb6, 0x8b, 0xbe, 0xb4, 0x23, 0x57, 0xc5, 0x63, 0x8b, 0x32, 0xf4, 0x85, 0x0c,
+	0x0a, 0xb1, 0x53, 0x90, 0xef, 0xe0, 0x49, 0x7e, 0x82, 0x93, 0xc2, 0xe3, 0x6a, 0xa3, 0xc7, 0x95,
+	0x25, 0xe5, 0x4e, 0xce, 0xe3, 0x60, 0x5a, 0xca, 0x29, 0x72, 0x0e, 0xad, 0x79, 0xa4, 0x14, 0x06,
+	0x93, 0x94, 0x87, 0xa8, 0xe8, 0xc7, 0x1b, 0xb7, 0xff, 0x27, 0x4b, 0x19, 0xf1, 0xb0, 0x18, 0xa3,
+	0x39, 0x5f, 0x66, 0x14, 0xf9, 0x06, 0x1a, 0x52, 0x68, 0xae, 0x23, 0x91, 0x28, 0xfa, 0x89, 0x35,
+	0x68, 0x57, 0x0c, 0x7e, 0xc0, 0x3b, 0xe6, 0x28, 0xc5, 0xfe, 0x2f, 0x25, 0xe4, 0x6b, 0x80, 0x2c,
+	0x49, 0xb3, 0x24, 0x52, 0x33, 0x0c, 0xe8, 0xa7, 0xd6, 0xe0, 0x59, 0xc5, 0xe0, 0xdd, 0x74, 0x6a,
+	0x6e, 0xb3, 0x13, 0x97, 0xf8, 0xe4, 0x02, 0x9e, 0x14, 0x77, 0x7d, 0x12, 0x47, 0xf3, 0x48, 0xd3,
+	0xc4, 0x1e, 0xc6, 0x51, 0xc5, 0xe1, 0xd2, 0x91, 0x7e, 0x34, 0x1c, 0x76, 0x80, 0xe5, 0x90, 0x7c,
+	0x01, 0x75, 0x89, 0xa9, 0x90, 0x5a, 0x51, 0xf1, 0x3f, 0xea, 0x17, 0x64, 0x73, 0x75, 0x62, 0xe4,
+	0x8b, 0x28, 0x09, 0xe9, 0x67, 0xdd, 0x5a, 0xbf, 0xc5, 0x8a, 0x90, 0x5c, 0xc1, 0x81, 0x39, 0x9b,
+	0x28, 0x09, 0x27, 0x51, 0x32, 0x15, 0x8a, 0x0e, 0x36, 0x5e, 0x91, 0x71, 0xce, 0xf9, 0xde, 0x50,
+	0x9c, 0x79, 0x4b, 0x95, 0x72, 0xe4, 0x39, 0xec, 0xeb, 0xdb, 0x89, 0xcc, 0x62, 0x54, 0x74, 0xd8,
+	0xf5, 0xfa, 0xfb, 0xac, 0xae, 0x6f, 0x99, 0x09, 0xc9, 0x97, 0xb0, 0xef, 0x9e, 0xa3, 0xa2, 0xaf,
+	0x36, 0x76, 0x3d, 0xca, 0x61, 0x67, 0xbc, 0x64, 0x93, 0xb7, 0xd0, 0x92, 0x68, 0xca, 0xb8, 0x43,
+	0x3b, 0xd9, 0x78, 0x68, 0x6c, 0x45, 0x29, 0x5a, 0x2b, 0xab, 0xc8, 0x09, 0xec, 0xfd, 0x9a, 0x61,
+	0x86, 0x01, 0x3d, 0xb5, 0xb3, 0x7d, 0xf8, 0xd1, 0x32, 0x47, 0x24, 0x6f, 0xa0, 0xe5, 0x73, 0x29,
+	0x23, 0x0c, 0x26, 0x26, 0x4f, 0x47, 0x56, 0x58, 0x2d, 0x7c, 0x91, 0x53, 0xde, 0x19, 0x65, 0xd3,
+	0x5f, 0x05, 0xbd, 0xdf, 0x3d, 0x68, 0x96, 0x40, 0xf2, 0x1a, 0xea, 0x59, 0x1a, 0x4a, 0x1e, 0x20,
+	0xf5, 0xac, 0xd3, 0x71, 0x75, 0x7b, 0xfd, 0x19, 0x06, 0x59, 0x8c, 0xc1, 0xcf, 0x39, 0x8d, 0x15,
+	0x7c, 0x72, 0x09, 0x07, 0x29, 0xf7, 0x6f, 0x50, 0x4f, 0x70, 0x81, 0x89, 0x56, 0x74, 0x7b, 0xe3,
+	0x1e, 0x8c, 0x2c, 0xe7, 0xd2, 0x50, 0x8a, 0x3d, 0x48, 0x57, 0x29, 0xd5, 0x63, 0xf0, 0xb4, 0x5a,
+	0x83, 0x10, 0xd8, 0x49, 0xf8, 0x3c, 0x6f, 0xa9, 0xc1, 0xec, 0x9a, 0x3c, 0x83, 0xbd, 0x19, 0x46,
+	0xe1, 0x2c, 0xff, 0x3c, 0xd5, 0x98, 0x8b, 0x0c, 0xd7, 0x5c, 0x0f, 0x5a, 0xcb, 0xb9, 0x66, 0xdd,
+	0x0b, 0xa1, 0x59, 0x2a, 0x6b, 0x28, 0xfa, 0x2e, 0x5d, 0xda, 0x99, 0x35, 0x79, 0x0b, 0xc0, 0xb5,
+	0x96, 0xd1, 0x75, 0xa6, 0xb1, 0x68, 0xbd, 0xb3, 0xb1, 0xf5, 0xb3, 0x82, 0x56, 0x3c, 0x9d, 0x95,
+	0xae, 0xf7, 0x1a, 0x3e, 0xaa, 0x90, 0xc8, 0x53, 0xa8, 0xdd, 0xe0, 0x9d, 0xab, 0x65, 0x96, 0xe4,
+	0x10, 0x76, 0x17, 0x3c, 0xce, 0xd0, 0x36, 0xde, 0x60, 0x79, 0xd0, 0xbb, 0xf7, 0xa0, 0xee, 0xde,
+	0xc4, 0x5a, 0x83, 0xbb, 0xae, 0x41, 0x0a, 0x75, 0x1e, 0x04, 0x12, 0x95, 0xb2, 0xba, 0x16, 0x2b,
+	0x42, 0xe3, 0x97, 0x8a, 0xdf, 0x50, 0xda, 0x91, 0x6b, 0x2c, 0x0f, 0xc8, 0x31, 0x34, 0xb5, 0xd0,
+	0x3c, 0x9e, 0xe4, 0xd8, 0x8e, 0xc5, 0xc0, 0xa6, 0x46, 0x96, 0x30, 0x80, 0x6d, 0xae, 0xed, 0xf7,
+	0xf9, 0xbf, 0xdf, 0xf6, 0xf3, 0x58, 0xf8, 0x37, 0xe6, 0xb9, 0xb8, 0x19, 0xb7, 0xb9, 0x26, 0xaf,
+	0x60, 0x4f, 0x89, 0x4c, 0xfa, 0x48, 0xf7, 0x36, 0x6a, 0xc6, 0x16, 0x64, 0x38, 0x65, 0x8e, 0x77,
+	0x7e, 0xf1, 0xfe, 0xa1, 0xe3, 0xdd, 0x3f, 0x74, 0xbc, 0x7f, 0x1e, 0x3a, 0xde, 0x1f, 0x8f, 0x9d,
+	0xad, 0xfb, 0xc7, 0xce, 0xd6, 0x5f, 0x8f, 0x9d, 0xad, 0x5f, 0x5e, 0xe2, 0x2d, 0x9f, 0xa7, 0x31,
+	0x0e, 0x84, 0x0c, 0x4b, 0x3f, 0xde, 0xe1, 0x6d, 0x39, 0x30, 0x63, 0xab, 0xeb, 0x3d, 0xfb, 0x97,
+	0xfb, 0xfc, 0xdf, 0x00, 0x00, 0x00, 0xff, 0xff, 0x19, 0x4d, 0x04, 0xf7, 0xda, 0x07, 0x00, 0x00,
 }
 
 func (m *GenesisState) Marshal() (dAtA []byte, err error) {
@@ -405,6 +649,20 @@ func (m *GenesisState) MarshalToSizedBuffer(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.CarriedOver != nil {
+		{
+			size, err := m.CarriedOver.MarshalToSizedBuffer(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = encodeVarintGenesis(dAtA, i, uint64(size))
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x82
 	}
 	if len(m.FormerSigners) > 0 {
 		for iNdEx := len(m.FormerSigners) - 1; iNdEx >= 0; iNdEx-- {
@@ -620,6 +878,178 @@ func (m *GenesisState) MarshalToSizedBuffer(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *CarriedOver) Marshal() (dAtA []byte, err error) {
+	size := m.Size()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBuffer(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *CarriedOver) MarshalTo(dAtA []byte) (int, error) {
+	size := m.Size()
+	return m.MarshalToSizedBuffer(dAtA[:size])
+}
+
+func (m *CarriedOver) MarshalToSizedBuffer(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if len(m.PacketEvents) > 0 {
+		for iNdEx := len(m.PacketEvents) - 1; iNdEx >= 0; iNdEx-- {
+			{
+				size, err := m.PacketEvents[iNdEx].MarshalToSizedBuffer(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = encodeVarintGenesis(dAtA, i, uint64(size))
+			}
+			i--
+			dAtA[i] = 0x12
+		}
+	}
+	if m.Upgrade != nil {
+		{
+			size, err := m.Upgrade.MarshalToSizedBuffer(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = encodeVarintGenesis(dAtA, i, uint64(size))
+		}
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *ScheduledUpgrade) Marshal() (dAtA []byte, err error) {
+	size := m.Size()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBuffer(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ScheduledUpgrade) MarshalTo(dAtA []byte) (int, error) {
+	size := m.Size()
+	return m.MarshalToSizedBuffer(dAtA[:size])
+}
+
+func (m *ScheduledUpgrade) MarshalToSizedBuffer(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if len(m.Info) > 0 {
+		i -= len(m.Info)
+		copy(dAtA[i:], m.Info)
+		i = encodeVarintGenesis(dAtA, i, uint64(len(m.Info)))
+		i--
+		dAtA[i] = 0x1a
+	}
+	if m.Height != 0 {
+		i = encodeVarintGenesis(dAtA, i, uint64(m.Height))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.Name) > 0 {
+		i -= len(m.Name)
+		copy(dAtA[i:], m.Name)
+		i = encodeVarintGenesis(dAtA, i, uint64(len(m.Name)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *PacketEvent) Marshal() (dAtA []byte, err error) {
+	size := m.Size()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBuffer(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *PacketEvent) MarshalTo(dAtA []byte) (int, error) {
+	size := m.Size()
+	return m.MarshalToSizedBuffer(dAtA[:size])
+}
+
+func (m *PacketEvent) MarshalToSizedBuffer(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if len(m.Attributes) > 0 {
+		for iNdEx := len(m.Attributes) - 1; iNdEx >= 0; iNdEx-- {
+			{
+				size, err := m.Attributes[iNdEx].MarshalToSizedBuffer(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = encodeVarintGenesis(dAtA, i, uint64(size))
+			}
+			i--
+			dAtA[i] = 0x12
+		}
+	}
+	if len(m.Type) > 0 {
+		i -= len(m.Type)
+		copy(dAtA[i:], m.Type)
+		i = encodeVarintGenesis(dAtA, i, uint64(len(m.Type)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *PacketAttribute) Marshal() (dAtA []byte, err error) {
+	size := m.Size()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBuffer(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *PacketAttribute) MarshalTo(dAtA []byte) (int, error) {
+	size := m.Size()
+	return m.MarshalToSizedBuffer(dAtA[:size])
+}
+
+func (m *PacketAttribute) MarshalToSizedBuffer(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if len(m.Value) > 0 {
+		i -= len(m.Value)
+		copy(dAtA[i:], m.Value)
+		i = encodeVarintGenesis(dAtA, i, uint64(len(m.Value)))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.Key) > 0 {
+		i -= len(m.Key)
+		copy(dAtA[i:], m.Key)
+		i = encodeVarintGenesis(dAtA, i, uint64(len(m.Key)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Offence) Marshal() (dAtA []byte, err error) {
 	size := m.Size()
 	dAtA = make([]byte, size)
@@ -778,6 +1208,10 @@ func (m *GenesisState) Size() (n int) {
 			n += 2 + l + sovGenesis(uint64(l))
 		}
 	}
+	if m.CarriedOver != nil {
+		l = m.CarriedOver.Size()
+		n += 2 + l + sovGenesis(uint64(l))
+	}
 	if m.EvidenceLimit != nil {
 		l = m.EvidenceLimit.Size()
 		n += 2 + l + sovGenesis(uint64(l))
@@ -787,6 +1221,81 @@ func (m *GenesisState) Size() (n int) {
 			l = e.Size()
 			n += 2 + l + sovGenesis(uint64(l))
 		}
+	}
+	return n
+}
+
+func (m *CarriedOver) Size() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Upgrade != nil {
+		l = m.Upgrade.Size()
+		n += 1 + l + sovGenesis(uint64(l))
+	}
+	if len(m.PacketEvents) > 0 {
+		for _, e := range m.PacketEvents {
+			l = e.Size()
+			n += 1 + l + sovGenesis(uint64(l))
+		}
+	}
+	return n
+}
+
+func (m *ScheduledUpgrade) Size() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Name)
+	if l > 0 {
+		n += 1 + l + sovGenesis(uint64(l))
+	}
+	if m.Height != 0 {
+		n += 1 + sovGenesis(uint64(m.Height))
+	}
+	l = len(m.Info)
+	if l > 0 {
+		n += 1 + l + sovGenesis(uint64(l))
+	}
+	return n
+}
+
+func (m *PacketEvent) Size() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Type)
+	if l > 0 {
+		n += 1 + l + sovGenesis(uint64(l))
+	}
+	if len(m.Attributes) > 0 {
+		for _, e := range m.Attributes {
+			l = e.Size()
+			n += 1 + l + sovGenesis(uint64(l))
+		}
+	}
+	return n
+}
+
+func (m *PacketAttribute) Size() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Key)
+	if l > 0 {
+		n += 1 + l + sovGenesis(uint64(l))
+	}
+	l = len(m.Value)
+	if l > 0 {
+		n += 1 + l + sovGenesis(uint64(l))
 	}
 	return n
 }
@@ -1364,6 +1873,42 @@ func (m *GenesisState) Unmarshal(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CarriedOver", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowGenesis
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return ErrInvalidLengthGenesis
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return ErrInvalidLengthGenesis
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CarriedOver == nil {
+				m.CarriedOver = &CarriedOver{}
+			}
+			if err := m.CarriedOver.Unmarshal(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 110:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EvidenceLimit", wireType)
@@ -1433,6 +1978,489 @@ func (m *GenesisState) Unmarshal(dAtA []byte) error {
 			if err := m.Reports[len(m.Reports)-1].Unmarshal(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := skipGenesis(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return ErrInvalidLengthGenesis
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *CarriedOver) Unmarshal(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return ErrIntOverflowGenesis
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: CarriedOver: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: CarriedOver: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Upgrade", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowGenesis
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return ErrInvalidLengthGenesis
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return ErrInvalidLengthGenesis
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Upgrade == nil {
+				m.Upgrade = &ScheduledUpgrade{}
+			}
+			if err := m.Upgrade.Unmarshal(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PacketEvents", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowGenesis
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return ErrInvalidLengthGenesis
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return ErrInvalidLengthGenesis
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PacketEvents = append(m.PacketEvents, PacketEvent{})
+			if err := m.PacketEvents[len(m.PacketEvents)-1].Unmarshal(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := skipGenesis(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return ErrInvalidLengthGenesis
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ScheduledUpgrade) Unmarshal(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return ErrIntOverflowGenesis
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ScheduledUpgrade: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ScheduledUpgrade: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Name", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowGenesis
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return ErrInvalidLengthGenesis
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return ErrInvalidLengthGenesis
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Name = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Height", wireType)
+			}
+			m.Height = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowGenesis
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Height |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Info", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowGenesis
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return ErrInvalidLengthGenesis
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return ErrInvalidLengthGenesis
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Info = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := skipGenesis(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return ErrInvalidLengthGenesis
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *PacketEvent) Unmarshal(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return ErrIntOverflowGenesis
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: PacketEvent: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: PacketEvent: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Type", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowGenesis
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return ErrInvalidLengthGenesis
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return ErrInvalidLengthGenesis
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Type = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Attributes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowGenesis
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return ErrInvalidLengthGenesis
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return ErrInvalidLengthGenesis
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Attributes = append(m.Attributes, PacketAttribute{})
+			if err := m.Attributes[len(m.Attributes)-1].Unmarshal(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := skipGenesis(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return ErrInvalidLengthGenesis
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *PacketAttribute) Unmarshal(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return ErrIntOverflowGenesis
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: PacketAttribute: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: PacketAttribute: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Key", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowGenesis
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return ErrInvalidLengthGenesis
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return ErrInvalidLengthGenesis
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Key = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Value", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowGenesis
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return ErrInvalidLengthGenesis
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return ErrInvalidLengthGenesis
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Value = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

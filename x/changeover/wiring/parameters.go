@@ -2,6 +2,7 @@ package wiring
 
 import (
 	"cmp"
+	"errors"
 
 	upgradetypes "cosmossdk.io/x/upgrade/types"
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -11,6 +12,7 @@ import (
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 
 	"example.org/changeover/internal/module/family"
+	"example.org/changeover/x/changeover/types"
 )
 
 // guardParameters keeps the old stake liable, and keeps out keys that cannot be seated.
@@ -41,4 +43,24 @@ func (c *Changeover) nextUpgrade(ctx sdk.Context) (height int64, _ error) {
 		return 0, err
 	}
 	return current.Plan.Height, nil
+}
+
+// scheduleUpgrade sends x/upgrade its message, in the name of that module's own authority.
+func (c *Changeover) scheduleUpgrade(ctx sdk.Context, upgrade types.ScheduledUpgrade) error {
+	msg := &upgradetypes.MsgSoftwareUpgrade{Plan: upgradetypes.Plan{Name: upgrade.Name, Height: upgrade.Height, Info: upgrade.Info}}
+	ask, schedule := c.cfg.App.GRPCQueryRouter().Route("/cosmos.upgrade.v1beta1.Query/Authority"), c.cfg.App.MsgServiceRouter().Handler(msg)
+	if ask == nil || schedule == nil {
+		return errors.New("the chain has no x/upgrade")
+	}
+	answer, err := ask(ctx, &abci.RequestQuery{})
+	if err != nil {
+		return err
+	}
+	var authority upgradetypes.QueryAuthorityResponse
+	if err := authority.Unmarshal(answer.Value); err != nil {
+		return err
+	}
+	msg.Authority = family.Authority(ctx, authority.Address)
+	_, err = schedule(ctx, msg)
+	return err
 }

@@ -158,6 +158,7 @@ func newChangeover(cfg Config, key *storetypes.KVStoreKey) *Changeover {
 		ConsensusParams: cfg.Consensus.ParamsStore,
 		UnbondingTime:   c.unbondingTime,
 		NextUpgrade:     c.nextUpgrade,
+		ScheduleUpgrade: c.scheduleUpgrade,
 		Slashing:        cfg.Slashing,
 	}
 	if cfg.Staking != nil {

@@ -13,6 +13,7 @@ import (
 // BeginBlock hands the last commit and any misbehaviour to the source that
 // answers for it, and notes who was there.
 func (k *Keeper) BeginBlock(ctx sdk.Context) error {
+	k.emitCarriedOver(ctx)
 	if err := k.Migrate(ctx); err != nil {
 		return err
 	}

@@ -29,6 +29,9 @@ func (k *Keeper) InitGenesis(ctx sdk.Context, genesis types.GenesisState) ([]abc
 	if err := errors.Join(k.importSigners(ctx, genesis), k.barConvicted(ctx), k.importNotices(ctx, genesis.Leaving), k.SetTxRules(ctx, genesis.TxRules)); err != nil {
 		return nil, err
 	}
+	if err := k.carryOver(ctx, genesis.CarriedOver); err != nil {
+		return nil, err
+	}
 	activeSet := genesis.ActiveSet
 	activeSet.Departing, activeSet.Unsent = nil, len(activeSet.Outgoing) > 0
 	if activeSet.HeldFrom >= max(ctx.BlockHeight(), 1) { // the chain counts its heights from one again, and so does staking

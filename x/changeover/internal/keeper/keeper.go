@@ -8,6 +8,7 @@ package keeper
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"cosmossdk.io/collections"
@@ -63,6 +64,8 @@ type Config struct {
 	SourceKinds []types.SourceKind
 	// NextUpgrade is the height at which the chain is due to halt for new software, or zero.
 	NextUpgrade func(sdk.Context) (int64, error)
+	// ScheduleUpgrade is for one that a genesis file carries over.
+	ScheduleUpgrade func(sdk.Context, types.ScheduledUpgrade) error
 }
 
 // Keeper holds the module's state.
@@ -82,6 +85,8 @@ type Keeper struct {
 	infos           *uptime.Infos          // nil without x/slashing
 	sourceKinds     []types.SourceKind
 	nextUpgrade     func(sdk.Context) (int64, error)
+	scheduleUpgrade func(sdk.Context, types.ScheduledUpgrade) error
+	firstEvents     atomic.Pointer[firstEvents]
 	// signatures spares a heartbeat's a check after each block that it waits for, and another in its own. It changes no outcome.
 	signatures verified.Signatures
 
@@ -145,6 +150,7 @@ func New(cfg Config) *Keeper {
 		slashing:        cfg.Slashing,
 		infos:           infos,
 		nextUpgrade:     cfg.NextUpgrade,
+		scheduleUpgrade: cfg.ScheduleUpgrade,
 		signatures:      verified.NewSignatures(),
 
 		changeovers: collections.NewMap(schema, collections.NewPrefix(types.ChangeoversPrefix), "changeovers",
