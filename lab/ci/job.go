@@ -4,11 +4,9 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
-	"syscall"
 	"time"
 )
 
@@ -67,7 +65,7 @@ type result struct {
 
 var unsafeInNames = regexp.MustCompile(`[^\w.]+`)
 
-// execute runs a job once, and ends whatever it leaves in its process group.
+// execute runs a job once, and ends whatever it leaves running.
 func execute(ctx context.Context, j *job, out string, env ...string) (r result) {
 	log, err := os.CreateTemp(filepath.Join(out, "logs"), fmt.Sprintf("%.200s-*.log", unsafeInNames.ReplaceAllString(j.String(), "-")))
 	if err != nil {
@@ -80,20 +78,23 @@ func execute(ctx context.Context, j *job, out string, env ...string) (r result) 
 	if j.background {
 		command = append([]string{"nice", "-n", "10"}, command...)
 	}
-	cmd := exec.CommandContext(ctx, command[0], command[1:]...)
+	cmd, lifeline, err := underReaper(command)
+	if err != nil {
+		return result{err: err}
+	}
+	defer context.AfterFunc(ctx, func() { _ = lifeline.Close() })()
 	cmd.Dir = j.dir
 	cmd.Env = append(cmd.Environ(), env...)
 	cmd.Stdout, cmd.Stderr = log, log
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGTERM) }
-	cmd.WaitDelay = 5 * time.Second
 
 	began := time.Now()
 	r.err = cmd.Run()
 	r.wall = time.Since(began).Seconds()
 	if ended := cmd.ProcessState; ended != nil {
-		r.cpu = (ended.UserTime() + ended.SystemTime()).Seconds() // with every descendant that was waited for
-		_ = syscall.Kill(-ended.Pid(), syscall.SIGKILL)
+		r.cpu = (ended.UserTime() + ended.SystemTime()).Seconds() // with every descendant
+	}
+	if r.err != nil && ctx.Err() != nil {
+		r.err = errInterrupted
 	}
 	return r
 }

@@ -27,6 +27,7 @@ type options struct {
 }
 
 func main() {
+	reapIfAsked()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	passed, err := run(ctx, os.Args[1:], os.Stdout)
 	stop()
@@ -101,10 +102,11 @@ func run(ctx context.Context, args []string, stdout io.Writer) (passed bool, err
 	fmt.Fprintf(stdout, "Running %s on %d cores.\n", strings.Join(o.suites, ", "), o.cores)
 	jobs := workers.run(ctx, newPlan(o, table).jobs())
 
-	if err := os.WriteFile(filepath.Join(o.out, "costs.tsv"), table.renewed(jobs, o.root).format(), 0o644); err != nil {
-		return false, err
-	}
-	return report.summary(jobs, knownBugs, o.cores)
+	// The summary comes first, since a full disk may be why tests failed.
+	passed = report.summary(jobs, knownBugs, o.cores)
+	return passed, errors.Join(
+		os.WriteFile(filepath.Join(o.out, "times.tsv"), report.times(jobs), 0o644),
+		os.WriteFile(filepath.Join(o.out, "costs.tsv"), table.renewed(jobs, o.root).format(), 0o644))
 }
 
 // claim empties the folder for a run's output, unless another run is using it.

@@ -46,12 +46,11 @@ var suites = map[string]func(p *plan) []*job{
 		return p.goTests(goSuite{name: "browser", module: "lab", packages: "./e2e", flags: []string{"-tags=e2e,slow"}, named: "Browser",
 			networks: true, needs: p.make("build", "chromium")})
 	},
-	// Most of its nodes outlive the script that starts them, so their CPU time is not measured.
 	"guides": func(p *plan) []*job {
 		return p.goTests(goSuite{name: "guides", module: "lab", packages: "./e2e", flags: []string{"-tags=e2e,slow"}, named: "Guides",
 			networks: true, fewestCores: 6, needs: p.make("build", "hermes", "pricefeed", "curl", "jq")})
 	},
-	// The short form of "make incumbents-test". Its nodes' CPU time is not measured either.
+	// The short form of "make incumbents-test".
 	"incumbents": func(p *plan) []*job {
 		return p.goTests(goSuite{name: "incumbents", module: "lab", packages: "./e2e", flags: []string{"-tags=e2e,slow"}, named: "IncumbentDemocracy",
 			networks: true, fewestCores: 2, needs: p.make("build", "incumbents", "hermes", "curl", "jq")})
