@@ -6,8 +6,10 @@
 
 **Fix.** `doctor.ReadLists`, by which every command comes by a list, first sets the prefix to that of the chain's authority. `gather.UsePrefixOf` is now the only place that sets it. We searched the tool for other uses of the SDK's address types: the rest decode any prefix, or ask the chain for its own.
 
+A courier also took `cosmos` unless its file said otherwise, and the guide's file does not. `name-clients` now writes the prefix on which a chain's endpoints agree. The courier cannot ask as it starts, since it must start while they are down.
+
 **What else was weighed.** To set it where the tool dials would fail on a node that answers no queries, which `status` must survive. To let `ListTerms.Validate` take any prefix would let a listing with another chain's payee through to a vote.
 
 **Cost.** One more query.
 
-**Test.** `TestAListIsChangedOnAChainWithAPrefixOfItsOwn` failed before. It runs the tool in a process of its own.
+**Tests.** `TestAListIsChangedOnAChainWithAPrefixOfItsOwn` and `TestNamingClientsGivesACourierEachChainsPrefix` failed before.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -20,6 +21,7 @@ import (
 type tableEdit struct {
 	clients []string   // to add
 	trust   Checkpoint // to set, unless it is empty
+	prefix  string     // likewise
 }
 
 func (e *tableEdit) addClient(to ChainConfig, id string) {
@@ -49,6 +51,7 @@ func editFile(path string, text []byte, edits []tableEdit) error {
 		splices = append(splices, tables[name][0].splices(text, edits[i])...)
 		tables[name] = tables[name][1:]
 		chain.Clients, chain.Trust = append(chain.Clients, edits[i].clients...), cmp.Or(edits[i].trust, chain.Trust)
+		chain.Prefix = cmp.Or(edits[i].prefix, chain.Prefix)
 	}
 	slices.SortStableFunc(splices, func(a, b splice) int { return a.from - b.from })
 	for _, s := range slices.Backward(splices) {
@@ -70,10 +73,10 @@ type splice struct {
 
 // table is where things are in a table's text. Zero is nowhere.
 type table struct {
-	lineEnd            int // of its id, or else of its heading
-	clientsEnd         int // of the last entry, or of the bracket that opens an empty list
-	hasClients         bool
-	trustFrom, trustTo int
+	lineEnd    int // of its id, or else of its heading
+	clientsEnd int // of the last entry, or of the bracket that opens an empty list
+	hasClients bool
+	values     map[string]splice // of the settings that are replaced whole
 }
 
 func findTables(text []byte) map[string][]*table {
@@ -84,7 +87,7 @@ func findTables(text []byte) map[string][]*table {
 		}
 		return len(text)
 	}
-	tables, current := map[string][]*table{}, new(table)
+	tables, current := map[string][]*table{}, &table{values: map[string]splice{}}
 	var parser unstable.Parser
 	for parser.Reset(text); parser.NextExpression(); {
 		expression := parser.Expression()
@@ -93,12 +96,12 @@ func findTables(text []byte) map[string][]*table {
 		key := keys.Node()
 		switch name := strings.ToLower(string(key.Data)); {
 		case expression.Kind != unstable.KeyValue:
-			current = &table{lineEnd: lineEnd(end(key))}
+			current = &table{lineEnd: lineEnd(end(key)), values: map[string]splice{}}
 			tables[name] = append(tables[name], current)
 		case name == "id":
 			current.lineEnd = lineEnd(end(expression.Value()))
-		case name == "trust":
-			current.trustFrom, current.trustTo = int(expression.Value().Raw.Offset), end(expression.Value())
+		case name == "trust" || name == "prefix":
+			current.values[name] = splice{from: int(expression.Value().Raw.Offset), to: end(expression.Value())}
 		case name == "clients":
 			current.clientsEnd = end(key) + bytes.IndexByte(text[end(key):], '[') + 1
 			for entries := expression.Value().Children(); entries.Next(); {
@@ -124,12 +127,16 @@ func (t *table) splices(text []byte, edit tableEdit) (splices []splice) {
 	default:
 		insert(t.lineEnd, newline+"clients = ["+list+"]")
 	}
-	switch value := fmt.Sprintf("%q", edit.trust); {
-	case edit.trust == "":
-	case t.trustTo > 0:
-		splices = append(splices, splice{t.trustFrom, t.trustTo, value})
-	default:
-		insert(t.lineEnd, newline+"trust = "+value)
+	set := func(name, value string) {
+		switch was, present := t.values[name]; {
+		case value == "":
+		case present:
+			splices = append(splices, splice{was.from, was.to, strconv.Quote(value)})
+		default:
+			insert(t.lineEnd, newline+name+" = "+strconv.Quote(value))
+		}
 	}
+	set("trust", string(edit.trust))
+	set("prefix", edit.prefix)
 	return splices
 }

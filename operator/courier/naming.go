@@ -9,6 +9,9 @@ import (
 	"strings"
 	"time"
 
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/internal/textfile"
@@ -61,6 +64,9 @@ func NameClients(ctx context.Context, path string, keep []Pair, out io.Writer) e
 		return fmt.Errorf("%w\nNothing was written. Give --keep for each pair that you know to be right, from the chain registry or the link's relayers", refusals)
 	}
 	for i, h := range hosts {
+		if edits[i].prefix = h.ownPrefix(ctx); edits[i].prefix != "" {
+			fmt.Fprintf(out, "%s: its addresses begin with %s.\n", h.config.ID, edits[i].prefix)
+		}
 		if h.chain.Endpoints() == 1 { // it needs no proof yet, and its word would outrank any that is added
 			fmt.Fprintf(out, "%s: `trust` is left as it was, since it has one endpoint. Run this again if you add another.\n", h.config.ID)
 		} else if edits[i].trust, err = agreedCheckpoint(ctx, h.chain); err != nil {
@@ -74,6 +80,21 @@ func NameClients(ctx context.Context, path string, keep []Pair, out io.Writer) e
 	}
 	fmt.Fprintf(out, "Wrote %s. A courier reads it when it starts.\n", path)
 	return nil
+}
+
+// ownPrefix is that on which all a chain's endpoints agree, if the file has the default and that is another.
+func (h *host) ownPrefix(ctx context.Context) (agreed string) {
+	for i := range h.chain.Endpoints() {
+		said, err := authtypes.NewQueryClient(h.chain).Bech32Prefix(h.chain.Only(ctx, i), &authtypes.Bech32PrefixRequest{})
+		if err != nil || i > 0 && said.Bech32Prefix != agreed {
+			return ""
+		}
+		agreed = said.Bech32Prefix
+	}
+	if h.config.Prefix != sdk.Bech32MainPrefix || agreed == h.config.Prefix || agreed != overview.Plain(agreed) {
+		return ""
+	}
+	return agreed
 }
 
 func pairsToKeep(ctx context.Context, chain, linked *host, keep []Pair, out io.Writer) ([]Pair, error) {

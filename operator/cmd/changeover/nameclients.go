@@ -19,7 +19,7 @@ func nameClientsCommand() *cobra.Command {
 		Short: "Write the light clients that a courier is to keep into its configuration",
 		Long: `Ask every endpoint of each link's two chains which light clients are in use, show them, and add them to the file.
 Anyone can create a client, so this chooses only a pair that is the only one in use, and on which all endpoints agree.
-Otherwise it writes nothing, and you choose with --keep. It also writes a recent block of each chain to trust.
+Otherwise it writes nothing, and you choose with --keep. It also writes each chain's address prefix, and a recent block to trust.
 It keeps the file's comments and the clients that are named already. Run it again when you add a link.
 
 Exit 0: the file was written.

@@ -8,8 +8,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"os/exec"
 	"strings"
 	"testing"
 
@@ -17,7 +15,9 @@ import (
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
+	"example.org/changeover/operator/courier"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -41,11 +41,9 @@ func withPrefix(t *testing.T, node, prefix string) string {
 
 // runApart gives the tool a process of its own, since the SDK's prefix is global, and the test's chains have another.
 func runApart(t *testing.T, args ...string) (stdout, stderr string) {
-	self, err := os.Executable()
-	require.NoError(t, err)
 	var complaints strings.Builder
-	cmd := exec.CommandContext(t.Context(), self, args...)
-	cmd.Args[0], cmd.Stderr = "changeover", &complaints
+	cmd := toolProcess(t, args...)
+	cmd.Stderr = &complaints
 	out, _ := cmd.Output()
 	return string(out), complaints.String()
 }
@@ -66,5 +64,21 @@ func TestAListIsChangedOnAChainWithAPrefixOfItsOwn(t *testing.T) {
 		report, complaints := runApart(t, "propose", "check", fileWith(t, draft), "--node", node)
 		require.Contains(t, report, said, complaints)
 		require.NotContains(t, report, "Bech32")
+	}
+}
+
+// The guide's file names no prefix.
+func TestNamingClientsGivesACourierEachChainsPrefix(t *testing.T) {
+	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	saying := func(prefix string) string {
+		return strings.TrimPrefix(withPrefix(t, "http://"+p.B.RPC, prefix), "http://")
+	}
+	for wanted, endpoints := range map[string][]string{"birch": {saying("birch"), saying("birch")}, "cosmos": {saying("false"), p.B.RPC}} {
+		path := unnamedFile(t, p, endpoints...)
+		exit, report, complaints := runTool(t, "courier", "name-clients", "--config", path)
+		require.Zero(t, exit, report+complaints)
+		cfg, err := courier.LoadConfig(path)
+		require.NoError(t, err)
+		require.Equal(t, []string{"cosmos", wanted}, []string{cfg.Chain.Prefix, cfg.Links[0].Prefix})
 	}
 }
