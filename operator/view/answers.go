@@ -49,11 +49,11 @@ func fromRoster[Request any, Pointer interface {
 			return nil, height, status.Error(codes.InvalidArgument, err.Error())
 		}
 		if height < 0 {
-			return nil, height, status.Error(codes.InvalidArgument, "cannot query with height < 0; please provide a valid height")
+			return nil, 0, status.Error(codes.InvalidArgument, "cannot query with height < 0; please provide a valid height")
 		}
 		r, err := v.rosterAt(ctx, height)
 		if err != nil {
-			return nil, height, err
+			return nil, 0, err
 		}
 		reply, err := answer(r, request)
 		if err != nil {

@@ -60,7 +60,7 @@ func (v *View) serveGRPC(_ any, client grpc.ServerStream) error {
 	method, _ := grpc.MethodFromServerStream(client)
 	sent, _ := metadata.FromIncomingContext(client.Context())
 	if answers[method] == nil {
-		return v.passGRPC(client, method, sent)
+		return v.passGRPC(client, method, sent, nil)
 	}
 	var request []byte
 	if err := client.RecvMsg(&request); err != nil {
@@ -68,7 +68,7 @@ func (v *View) serveGRPC(_ any, client grpc.ServerStream) error {
 	}
 	switch reply, headers, err := v.answerWithHeaders(client.Context(), method, request, sent); {
 	case errors.Is(err, errPass):
-		return v.passGRPC(client, method, sent, request)
+		return v.passGRPC(client, method, sent, &request)
 	case err != nil:
 		return statusOf(err).Err()
 	default:
@@ -88,8 +88,8 @@ func (v *View) answerWithHeaders(ctx context.Context, method string, request []b
 	return reply, metadata.Pairs(grpctypes.GRPCBlockHeightHeader, strconv.FormatInt(height, 10)), err
 }
 
-// passGRPC takes every call for a stream both ways, as those of reflection are. It is given the messages that have been read.
-func (v *View) passGRPC(client grpc.ServerStream, method string, sent metadata.MD, read ...[]byte) error {
+// passGRPC takes every call for a stream both ways, as those of reflection are. If it is given a request that has been read, it passes no other.
+func (v *View) passGRPC(client grpc.ServerStream, method string, sent metadata.MD, request *[]byte) error {
 	if v.nodeGRPC == nil {
 		return status.Error(codes.Unimplemented, "this is for the node to answer: start the view with --grpc")
 	}
@@ -102,13 +102,14 @@ func (v *View) passGRPC(client grpc.ServerStream, method string, sent metadata.M
 		return err
 	}
 	go func() {
-		for _, message := range read {
-			_ = server.SendMsg(&message) // RecvMsg has any error
+		defer server.CloseSend() //nolint:errcheck // it has none
+		if request != nil {
+			_ = server.SendMsg(request) // RecvMsg has any error
+			return
 		}
 		for {
 			var message []byte
 			if client.RecvMsg(&message) != nil || server.SendMsg(&message) != nil {
-				_ = server.CloseSend()
 				return
 			}
 		}

@@ -2,7 +2,6 @@ package view
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"net/http"
 	"strings"
@@ -10,6 +9,7 @@ import (
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 	cryptocodec "github.com/cosmos/cosmos-sdk/crypto/codec"
 	grpctypes "github.com/cosmos/cosmos-sdk/types/grpc"
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	distrtypes "github.com/cosmos/cosmos-sdk/x/distribution/types"
 	slashingtypes "github.com/cosmos/cosmos-sdk/x/slashing/types"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
@@ -23,12 +23,19 @@ import (
 	"google.golang.org/protobuf/runtime/protoiface"
 )
 
-// newGateway is the SDK's own routes and JSON, over the view's answers. Whatever it cannot answer goes to the node.
-func (v *View) newGateway() (http.Handler, error) {
+const broadcastPath = "/cosmos/tx/v1beta1/txs"
+
+// restJSON is set up as the SDK's is.
+var restJSON = func() runtime.Marshaler {
 	keys := codectypes.NewInterfaceRegistry()
 	cryptocodec.RegisterInterfaces(keys)
+	return &gateway.JSONPb{EmitDefaults: true, OrigName: true, AnyResolver: keys}
+}()
+
+// newGateway is the SDK's own routes and JSON, over the view's answers. Whatever it cannot answer goes to the node.
+func (v *View) newGateway() (http.Handler, error) {
 	mux := runtime.NewServeMux(
-		runtime.WithMarshalerOption(runtime.MIMEWildcard, &gateway.JSONPb{EmitDefaults: true, OrigName: true, AnyResolver: keys}),
+		runtime.WithMarshalerOption(runtime.MIMEWildcard, restJSON),
 		runtime.WithIncomingHeaderMatcher(func(key string) (string, bool) {
 			if strings.EqualFold(key, grpctypes.GRPCBlockHeightHeader) {
 				return key, true
@@ -92,22 +99,28 @@ func (gatewayConn) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.
 	return nil, errPass
 }
 
+// serveREST knows a broadcast by the SDK's spellings of its path, which may end in an empty verb, and by a proxy's.
 func (v *View) serveREST(w http.ResponseWriter, r *http.Request, body []byte) {
-	if r.Method != http.MethodPost || r.URL.Path != "/cosmos/tx/v1beta1/txs" {
+	if r.Method != http.MethodPost || strings.TrimRight(r.URL.Path, ":/") != broadcastPath {
 		v.gateway.ServeHTTP(w, r)
 		return
 	}
-	var broadcast struct {
-		AsInProto string `json:"tx_bytes"`
-		AsInJSON  string `json:"txBytes"`
+	var broadcast txtypes.BroadcastTxRequest
+	if err := restJSON.Unmarshal(body, &broadcast); err != nil {
+		writeRESTError(w, status.Error(codes.InvalidArgument, unreadable(err).Error()))
+		return
 	}
-	_ = json.Unmarshal(body, &broadcast) // the node says what is wrong with it
-	tx, _ := runtime.Bytes(broadcast.AsInProto + broadcast.AsInJSON)
-	if err := v.screen(r.Context(), tx); errors.Is(err, errPass) {
-		v.passREST(w, r)
-	} else {
+	if err := v.screen(r.Context(), broadcast.TxBytes); !errors.Is(err, errPass) {
 		writeRESTError(w, err)
+		return
 	}
+	screened, err := restJSON.Marshal(&broadcast)
+	if err != nil {
+		writeRESTError(w, err)
+		return
+	}
+	rewrite(r, "", jsonType, screened)
+	v.passREST(w, r)
 }
 
 func (v *View) passREST(w http.ResponseWriter, r *http.Request) {
@@ -120,8 +133,9 @@ func (v *View) passREST(w http.ResponseWriter, r *http.Request) {
 
 func writeRESTError(w http.ResponseWriter, err error) {
 	failure := statusOf(err)
-	allowBrowsers(w)
-	w.Header().Set("Content-Type", "application/json")
-	w.WriteHeader(runtime.HTTPStatusFromCode(failure.Code()))
-	_ = json.NewEncoder(w).Encode(map[string]any{"code": uint32(failure.Code()), "message": failure.Message(), "details": []string{}})
+	writeJSON(w, runtime.HTTPStatusFromCode(failure.Code()), struct {
+		Code    uint32   `json:"code"`
+		Message string   `json:"message"`
+		Details []string `json:"details"`
+	}{uint32(failure.Code()), failure.Message(), []string{}})
 }

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"encoding/json"
@@ -20,10 +21,7 @@ import (
 	"example.org/changeover/internal/ibcclient"
 )
 
-const (
-	queryRoute      = "abci_query"
-	broadcastRoutes = "broadcast_tx_"
-)
+const queryRoute = "abci_query"
 
 // call is what the view reads of one call of CometBFT's RPC, in either of its spellings.
 type call struct {
@@ -33,9 +31,12 @@ type call struct {
 	malformed   error // of the data or the height
 }
 
-func (c call) isOurs() bool {
-	return strings.HasPrefix(c.route, broadcastRoutes) || c.route == queryRoute && answers[c.path] != nil
+// carriesTx counts check_tx, which puts a transaction in an application's own mempool.
+func (c call) carriesTx() bool {
+	return strings.HasPrefix(c.route, "broadcast_tx_") || c.route == "check_tx"
 }
+
+func (c call) isOurs() bool { return c.carriesTx() || c.route == queryRoute && answers[c.path] != nil }
 
 // answerCall returns nil for what is the node's to answer. The ID of a response is still to be set.
 func (v *View) answerCall(ctx context.Context, c call) *rpctypes.RPCResponse {
@@ -44,6 +45,8 @@ func (v *View) answerCall(ctx context.Context, c call) *rpctypes.RPCResponse {
 	switch {
 	case !c.isOurs():
 		return nil
+	case c.malformed != nil && c.carriesTx():
+		return new(rpctypes.RPCInvalidParamsError(nil, unreadable(c.malformed)))
 	case c.malformed != nil:
 		return new(rpctypes.RPCInvalidParamsError(nil, c.malformed))
 	case c.route == queryRoute:
@@ -69,20 +72,18 @@ func (v *View) answerCall(ctx context.Context, c call) *rpctypes.RPCResponse {
 		}
 		response.Codespace, response.Code, response.Log = kind.Codespace(), kind.ABCICode(), kind.Wrap(err.Error()).Error()
 	}
-	return new(rpctypes.NewRPCSuccessResponse(nil, coretypes.ResultABCIQuery{Response: response}))
+	return new(rpctypes.NewRPCSuccessResponse(nil, &coretypes.ResultABCIQuery{Response: response})) // only a pointer has its empty fields written
 }
 
-// callInJSON takes parameters by name or by place. What is no request, or wants no answer, is left to the node.
-func callInJSON(text []byte) (request rpctypes.RPCRequest, c call) {
-	if json.Unmarshal(text, &request) != nil || request.ID == nil {
-		return request, c
-	}
+// callInJSON takes parameters by name or by place.
+func callInJSON(request rpctypes.RPCRequest) call {
 	var (
 		byName  map[string]json.RawMessage
 		byPlace []json.RawMessage
 	)
-	if json.Unmarshal(request.Params, &byName) != nil {
-		_ = json.Unmarshal(request.Params, &byPlace)
+	c := call{route: request.Method}
+	if len(request.Params) > 0 && json.Unmarshal(request.Params, &byName) != nil {
+		c.malformed = named("params", json.Unmarshal(request.Params, &byPlace))
 	}
 	read := func(place int, name string, into any) error {
 		value := byName[name]
@@ -94,42 +95,44 @@ func callInJSON(text []byte) (request rpctypes.RPCRequest, c call) {
 		}
 		return named(name, json.Unmarshal(value, into))
 	}
-	if c.route = request.Method; c.route != queryRoute {
-		_ = read(0, "tx", &c.data) // the node says what is wrong with it
-		return request, c
+	if c.route != queryRoute {
+		c.malformed = cmp.Or(c.malformed, read(0, "tx", &c.data))
+		return c
 	}
 	var height json.Number
 	_ = read(0, "path", &c.path)
 	c.malformed = errors.Join(read(1, "data", (*cmtbytes.HexBytes)(&c.data)), read(2, "height", &height))
 	c.readHeight(height.String())
-	return request, c
+	return c
 }
 
-// callInURI reads a query string or a form.
+// callInURI reads a query string or a form. The first wins, as in CometBFT.
 func callInURI(r *http.Request) call {
-	form := r.Clone(r.Context())
-	read := func(name string) ([]byte, error) {
+	query, form := r.URL.Query(), r.Clone(r.Context())
+	valueOf := func(name string) string { return cmp.Or(query.Get(name), form.FormValue(name)) }
+	read := func(name string) (decoded []byte, err error) {
 		var text string
-		switch value := form.FormValue(name); {
+		switch value := valueOf(name); {
 		case value == "":
-			return nil, nil
 		case strings.HasPrefix(strings.ToLower(value), "0x"):
-			decoded, err := hex.DecodeString(value[2:])
-			return decoded, named(name, err)
+			decoded, err = hex.DecodeString(value[2:])
+		case strings.HasPrefix(value, "["):
+			err = json.Unmarshal([]byte(value), &decoded)
 		default:
-			err := json.Unmarshal([]byte(value), &text)
-			return []byte(text), named(name, err)
+			err = json.Unmarshal([]byte(value), &text)
+			decoded = []byte(text)
 		}
+		return decoded, named(name, err)
 	}
 	c := call{route: r.URL.Path[1:]}
 	if c.route != queryRoute {
-		c.data, _ = read("tx") // the node says what is wrong with it
+		c.data, c.malformed = read("tx")
 		return c
 	}
 	path, _ := read("path")
 	c.path = string(path)
 	c.data, c.malformed = read("data")
-	c.readHeight(strings.Trim(form.FormValue("height"), `"`))
+	c.readHeight(strings.Trim(valueOf("height"), `"`))
 	return c
 }
 
@@ -148,24 +151,24 @@ func named(parameter string, err error) error {
 }
 
 func (v *View) serveURI(w http.ResponseWriter, r *http.Request) {
-	var response *rpctypes.RPCResponse
-	if r.Method != http.MethodOptions && r.URL.Path != "" {
-		response = v.answerCall(r.Context(), callInURI(r))
+	c := callInURI(r)
+	if r.Method == http.MethodOptions { // a browser's question, which a node with no CORS takes for a call
+		c.data, c.path, c.malformed = nil, "", nil
 	}
-	if response == nil {
-		v.rpc.pass(w, r, nil)
+	if response := v.answerCall(r.Context(), c); response != nil {
+		code := http.StatusOK
+		if response.ID = rpctypes.JSONRPCIntID(-1); response.Error != nil {
+			code = http.StatusInternalServerError
+		}
+		writeJSON(w, code, response)
 		return
 	}
-	code := http.StatusOK
-	if response.ID = rpctypes.JSONRPCIntID(-1); response.Error != nil {
-		code = http.StatusInternalServerError
+	if c.carriesTx() {
+		if screened := "tx=0x" + hex.EncodeToString(c.data); r.Method == http.MethodPost {
+			rewrite(r, "", "application/x-www-form-urlencoded", []byte(screened))
+		} else {
+			rewrite(r, screened, "", nil)
+		}
 	}
-	writeRPC(w, code, response)
-}
-
-func writeRPC(w http.ResponseWriter, code int, response any) {
-	allowBrowsers(w)
-	w.Header().Set("Content-Type", "application/json")
-	w.WriteHeader(code)
-	_ = json.NewEncoder(w).Encode(response)
+	v.rpc.pass(w, r, nil)
 }

@@ -3,6 +3,7 @@ package view
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -15,10 +16,16 @@ var (
 	standInMarks    = [][]byte{[]byte(standInMark), []byte(strings.ToUpper(standInMark))}
 	stakingMessages = [][]byte{
 		[]byte("/cosmos.staking.v1beta1.MsgDelegate"), []byte("/cosmos.staking.v1beta1.MsgUndelegate"), []byte("/cosmos.staking.v1beta1.MsgBeginRedelegate"),
+		[]byte("/cosmos.staking.v1beta1.MsgCancelUnbondingDelegation"),
 	}
 )
 
+func unreadable(err error) error {
+	return fmt.Errorf("not sent: the view cannot read the transaction: %w", err)
+}
+
 // screen returns [errPass], unless a wallet may have been led to a transaction by the view's own answers.
+// A transport then writes the request anew from these bytes, since the node might read the client's own text otherwise.
 func (v *View) screen(ctx context.Context, tx []byte) error {
 	has := func(text []byte) bool { return bytes.Contains(tx, text) }
 	if slices.ContainsFunc(standInMarks, has) {

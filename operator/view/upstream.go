@@ -39,6 +39,8 @@ func (u *upstream) pass(w http.ResponseWriter, r *http.Request, change func(*htt
 		Transport: transport, ModifyResponse: change,
 		Rewrite: func(p *httputil.ProxyRequest) {
 			p.Out.URL.RawQuery = p.In.URL.RawQuery // as it came, even if Go would not parse it
+			p.Out.Header.Del("Upgrade")            // or the client would have a tunnel past the screen
+			p.Out.Header.Del("Connection")
 			p.SetURL(u.url)
 			p.SetXForwarded()
 			u.logIn(p.Out)

@@ -17,7 +17,8 @@ type uptime struct {
 	params slashingtypes.Params
 	// madeUp says that the chain has no x/slashing.
 	madeUp bool
-	// infos has the bonded first. Explorers read one page, which former signers must not fill.
+	// infos has x/slashing's order and keys until the chain changes hands, and then the bonded first.
+	// Explorers read one page, which former signers must not fill.
 	infos  []paged[slashingtypes.ValidatorSigningInfo]
 	infoOf map[handoff.Address]slashingtypes.ValidatorSigningInfo
 }
@@ -29,9 +30,11 @@ func (d drafter) uptimeOf(f facts) uptime {
 	} else {
 		u.params = *f.slashing
 	}
+	changedHands := !d.staked || len(f.former.Signers) > 0
 	for _, info := range infos {
-		key, rank := types.AddressOf(addressBytes(info.Address)), byte(1)
-		if e := d.byKey[key]; e != nil && e.validator.IsBonded() {
+		key := types.AddressOf(addressBytes(info.Address))
+		rank := byte(len(key))
+		if e := d.byKey[key]; changedHands && e != nil && e.validator.IsBonded() {
 			rank = 0
 		}
 		u.infos, u.infoOf[key] = append(u.infos, paged[slashingtypes.ValidatorSigningInfo]{append([]byte{rank}, key[:]...), info}), info

@@ -8,12 +8,15 @@ package view
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
+	"net/url"
+	"path"
 	"strings"
 	"time"
 
@@ -28,6 +31,7 @@ import (
 
 const (
 	maxRequestBytes = 32 << 20
+	jsonType        = "application/json"
 	// A roster never changes, but a node may be replaced by one of a chain that has started anew.
 	cachedRosters, rosterLife = 8, time.Minute
 	checkTimeout              = 10 * time.Second
@@ -169,8 +173,11 @@ func (v *View) Serve(ctx context.Context, listener net.Listener) error {
 }
 
 func (v *View) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	isWeb, path := v.grpcWeb.IsGrpcWebRequest(r), r.URL.Path
+	isWeb, path := v.grpcWeb.IsGrpcWebRequest(r), cleanPath(r.URL.Path)
 	switch {
+	case r.URL.Path != "" && r.URL.Path != path: // as a node does. A proxy before it might follow the dots to any route.
+		http.Redirect(w, r, (&url.URL{Path: path, RawQuery: r.URL.RawQuery}).String(), http.StatusTemporaryRedirect)
+		return
 	case isWeb && answers[path] != nil:
 		v.grpcWeb.ServeHTTP(w, r)
 		return
@@ -198,11 +205,38 @@ func (v *View) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+func cleanPath(written string) string {
+	clean := path.Clean("/" + written)
+	if clean != "/" && strings.HasSuffix(written, "/") {
+		return clean + "/"
+	}
+	return clean
+}
+
+// rewrite replaces all of a request from which a node takes a call's parameters.
+func rewrite(r *http.Request, query, contentType string, body []byte) {
+	r.URL.RawQuery = query
+	r.Header.Del("Content-Encoding")
+	r.Header.Del("Content-Type")
+	if contentType != "" {
+		r.Header.Set("Content-Type", contentType)
+	}
+	setBody(r, body)
+}
+
 // setBody gives a request one that can be read again.
 func setBody(r *http.Request, body []byte) {
 	r.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
 	r.Body, _ = r.GetBody()
 	r.ContentLength, r.TransferEncoding = int64(len(body)), nil
+}
+
+func writeJSON(w http.ResponseWriter, code int, answer any) {
+	text, _ := json.Marshal(answer) // the view's own types have no failure
+	allowBrowsers(w)
+	w.Header().Set("Content-Type", jsonType)
+	w.WriteHeader(code)
+	_, _ = w.Write(text)
 }
 
 // allowBrowsers is for the view's own answers, which are public. Whether a page may reach anything else is for the node to say.

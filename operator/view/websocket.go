@@ -42,24 +42,16 @@ func (v *View) serveWebsocket(w http.ResponseWriter, r *http.Request) {
 		defer conn.Close()
 		relay(server, toClient.write)
 	}()
-	relay(conn, func(kind int, text []byte) error {
-		response := v.answerOnSocket(r.Context(), text)
-		if response == nil {
-			return toServer.write(kind, text)
+	relay(conn, func(_ int, text []byte) error {
+		var request rpctypes.RPCRequest
+		if err := json.NewDecoder(bytes.NewReader(text)).Decode(&request); err != nil { // a batch too, as on CometBFT's
+			return toClient.writeJSON(parseError(err))
 		}
-		text, err := json.Marshal(response)
-		if err != nil {
-			return err
+		if response := v.answerJSON(r.Context(), &request); response != nil {
+			return toClient.writeJSON(response)
 		}
-		return toClient.write(websocket.TextMessage, text)
+		return toServer.writeJSON(request)
 	})
-}
-
-func (v *View) answerOnSocket(ctx context.Context, text []byte) *rpctypes.RPCResponse {
-	if !bytes.HasPrefix(bytes.TrimSpace(text), []byte("[")) {
-		return v.answerJSON(ctx, text)
-	}
-	return new(rpctypes.RPCParseError(errors.New("a websocket takes no batches: send each call by itself"))) // as on CometBFT's
 }
 
 func (u *upstream) dialWebsocket(ctx context.Context) (*websocket.Conn, error) {
@@ -83,6 +75,14 @@ func (s *socket) write(kind int, text []byte) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	return errors.Join(s.SetWriteDeadline(time.Now().Add(writeTimeout)), s.WriteMessage(kind, text))
+}
+
+func (s *socket) writeJSON(message any) error {
+	text, err := json.Marshal(message)
+	if err != nil {
+		return err
+	}
+	return s.write(websocket.TextMessage, text)
 }
 
 func relay(from *websocket.Conn, handle func(kind int, text []byte) error) {
