@@ -10,6 +10,7 @@
 
 - REST now shares its connections as the RPC does, and never stops accepting.
 - A full listener closes an idle connection before it refuses a newcomer. After a block, thousands are idle at once.
+- It also closes that of a query which waits up to 10 s for the chain. Such a query takes no seat, or broadcasts could have it refused (`TestQueriesThatWaitForTheChainKeepNobodyOut`).
 - A private address's first eight connections displace any of a public crowd.
 - The limits that CometBFT and the SDK write in every home, 900 and 1,000, now stand for 4,500. That gives code 0 to 750 wallets a second at blocks of 5 s.
 

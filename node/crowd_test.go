@@ -20,7 +20,7 @@ import (
 	"example.org/changeover/x/changeover/types"
 )
 
-// fromWallet has a public address, and a connection for each call.
+// fromWallet has a public address.
 func fromWallet(number int) *http.Client {
 	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 9, byte(number/250), byte(number%250+1))}}
 	return &http.Client{Transport: &http.Transport{DialContext: dialer.DialContext}}
@@ -40,7 +40,7 @@ func get(ctx context.Context, client *http.Client, url string) error {
 }
 
 func TestInAStallWalletsBeyondTheSeatsAreKeptAndToldSoAndQueriesGetIn(t *testing.T) {
-	const connections, seats, wallets = 24, 20, 40
+	const connections, seats, wallets = 36, 30, 45
 	for name, addresses := range map[string]int{"apart": wallets, "behind a proxy": 1} {
 		t.Run(name, func(t *testing.T) {
 			nodes := newNetwork(t, 1, 2)
@@ -72,6 +72,10 @@ func TestInAStallWalletsBeyondTheSeatsAreKeptAndToldSoAndQueriesGetIn(t *testing
 			byREST := func(client *http.Client, tx cmttypes.Tx) (uint32, error) {
 				return postREST(t.Context(), client, rest, tx)
 			}
+			clients := map[int]*http.Client{} // a proxy's calls use its idle connections
+			for i := range addresses {
+				clients[i] = fromWallet(i)
+			}
 			var sent cmttypes.Txs
 			seated := make(chan error, 2*seats)
 			for _, pay := range []func(*http.Client, cmttypes.Tx) (uint32, error){byRPC, byREST} {
@@ -80,7 +84,7 @@ func TestInAStallWalletsBeyondTheSeatsAreKeptAndToldSoAndQueriesGetIn(t *testing
 					sent = append(sent, tx)
 					if i < seats {
 						go func() {
-							code, err := pay(fromWallet(i%addresses), tx)
+							code, err := pay(clients[i%addresses], tx)
 							if code != 0 {
 								err = fmt.Errorf("code %d", code)
 							}
@@ -89,7 +93,7 @@ func TestInAStallWalletsBeyondTheSeatsAreKeptAndToldSoAndQueriesGetIn(t *testing
 						entry.await("keep a payment", func() bool { return kept() == len(sent) })
 						continue
 					}
-					_, err := pay(fromWallet(i%addresses), tx)
+					_, err := pay(clients[i%addresses], tx)
 					require.ErrorContains(t, err, "too many clients are waiting for a block")
 					require.ErrorContains(t, err, "may still take effect")
 				}

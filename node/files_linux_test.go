@@ -18,7 +18,7 @@ func TestIdleConnectionsLeaveTheNodeFilesOfItsOwn(t *testing.T) {
 	p.launch(exec.Command("sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, files), "sh",
 		os.Args[0], "start", "--home", p.config.RootDir, "--log_no_color", "--grpc.address", p.grpc, "--minimum-gas-prices="+p.gasPrice))
 	p.codeByREST(rest, payment(t, 1))
-	stranger := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 9, 0, 1)}}
+	stranger := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}} // a busy node would ignore a public one for a while
 	for range files / 2 {
 		for _, address := range []string{p.rpc, p.grpc, rest} {
 			conn, err := stranger.Dial("tcp", address)

@@ -30,7 +30,7 @@ const enough = 8
 // A Pool has a fixed amount of something, such as connections or bytes. When it is full, a newcomer displaces the client
 // that is keeping the most waiting, or else the one that has the most, if that is more than the newcomer would have.
 // The public's stalls count first, and while the process is [Strained] the public displaces only the public.
-// Failing those, it displaces what is idle: only its own, if it has enough. A private client that has little displaces any of a public crowd.
+// Failing those, it displaces what is idle, or [Conn.StandAside]: only its own, if it has enough. A private client that has little displaces any of a public crowd.
 type Pool struct {
 	capacity int64
 	// outer, if set, is one that several pools share. Each lease has its like there.
@@ -70,6 +70,7 @@ type Lease struct {
 type wait struct {
 	since time.Time
 	idle  bool
+	aside bool // for the chain, and so through no fault of the client's
 }
 
 // NewPool returns an empty pool.
@@ -158,7 +159,7 @@ func longestIdle(rivals []holder) (loser *Lease) {
 	var since time.Time
 	for _, h := range rivals {
 		for _, lease := range h.leases {
-			if w := lease.waiting.Load(); w != nil && w.idle && (loser == nil || w.since.Before(since)) {
+			if w := lease.waiting.Load(); w != nil && (w.idle || w.aside) && (loser == nil || w.since.Before(since)) {
 				loser, since = lease, w.since
 			}
 		}
@@ -177,7 +178,7 @@ func mostStalled(rivals []holder, kind stall, now time.Time) (loser *Lease) {
 		leases, size, since := 0, int64(0), now
 		for _, lease := range h.leases {
 			w := lease.waiting.Load()
-			if w == nil || w.idle && !kind.idleToo || w.since.After(before) {
+			if w == nil || w.aside || w.idle && !kind.idleToo || w.since.After(before) {
 				continue
 			}
 			if leases, size = leases+1, size+lease.size; w.since.Before(since) {

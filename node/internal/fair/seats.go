@@ -3,6 +3,7 @@ package fair
 import (
 	"context"
 	"sync"
+	"time"
 )
 
 // seatsOf leaves a sixth of some connections to the calls that are answered at once.
@@ -58,6 +59,16 @@ func (r *Pool) Hold(client Client, size int64) (kept context.Context, leave func
 func Crowded(request context.Context) bool {
 	conn := ConnOf(request)
 	return conn != nil && conn.listener.seats.heldBy(conn.client) >= conn.listener.pool.capacity/2
+}
+
+// StandAside is for a query that waits for the chain, briefly and with no seat, until [Lease.Serve]. It may be asked again,
+// so a listener that is full hangs up on it before it refuses a newcomer.
+func (c *Conn) StandAside() {
+	c.seat.mu.Lock()
+	defer c.seat.mu.Unlock()
+	if c.seat.calls == 0 && !c.lasting {
+		c.await(&wait{since: time.Now(), aside: true})
+	}
 }
 
 // Last says that a connection stays open whether or not its calls wait, as a websocket does, and is counted elsewhere. It comes before those calls.

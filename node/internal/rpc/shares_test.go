@@ -211,3 +211,19 @@ func TestAPublicSubscriberGetsItsEventsOnlyAsTheBudgetAllows(t *testing.T) {
 	require.Equal(t, rpctypes.JSONRPCIntID(7), event.ID)
 	require.Contains(t, string(event.Result), `"height":"42"`)
 }
+
+func TestQueriesThatWaitForTheChainKeepNobodyOut(t *testing.T) {
+	s, waiting := newSite(t, nil), make(chan struct{}, 10)
+	s.server.Serve(Routes{Stock: rpccore.RoutesMap{
+		"health": rpcserver.NewRPCFunc(func(*rpctypes.Context) (*string, error) { return new("well"), nil }, ""),
+		"block": rpcserver.NewRPCFunc(func(call *rpctypes.Context) (*string, error) {
+			Aside(call.Context(), func() { waiting <- struct{}{}; <-call.Context().Done() })
+			return new(""), nil
+		}, ""),
+	}})
+	for _, last := range "0123456789" {
+		s.say("127.3.0.1"+string(last), "GET /block HTTP/1.1\r\nHost: node\r\n\r\n")
+		<-waiting
+	}
+	require.Contains(t, s.call(stranger, "health"), "well")
+}

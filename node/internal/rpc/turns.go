@@ -32,6 +32,9 @@ func AwaitTurn(request context.Context, turns *fair.Turns, client fair.Client) (
 
 // EndTurn lets other clients' calls run, while this one waits for something other than a core.
 func EndTurn(request context.Context) {
+	if conn := fair.ConnOf(request); conn != nil {
+		conn.StandAside()
+	}
 	if v := visitOf(request); v != nil {
 		v.endTurn()
 	}
@@ -42,6 +45,9 @@ func EndTurn(request context.Context) {
 
 // ResumeTurn is for a call that has work left after [EndTurn]. It returns false if the client has gone.
 func ResumeTurn(request context.Context) bool {
+	if conn := fair.ConnOf(request); conn != nil {
+		conn.Serve()
+	}
 	if v := visitOf(request); v != nil && !v.work(request, v.cost) {
 		return false
 	}
