@@ -14,7 +14,7 @@
 | A bus for each subscriber | Each would spell out every attribute again. |
 | Charge each subscriber for the shared text | An honest crowd would displace each other for memory that nobody uses. |
 
-**Measured,** once. The full node's lag stayed at 0 blocks under the 500 costly queries, whose subscriptions were all ended with the error. The event of 31 MB took the node from 219 to 696 MB, and no websocket was closed.
+**Measured,** once. The full node's lag stayed at 0 blocks under the 500 costly queries, whose subscriptions were all ended with the error. At 2,500 payments a second, 498 of 500 plain subscriptions to a recipient were at first ended too, since each looked at every transaction within a tenth of a core. Now the values of a tag are gathered once for a block, so that one with nothing for a wallet costs it one look, and none was ended. The event of 31 MB took the node from 219 to 696 MB, and no websocket was closed.
 
 **Tests.** `TestASubscriberThatNeverReadsHoldsUpNoBlock`, `TestALargeEventIsCopiedForNoSubscriber`, `TestOnlyASubscriberThatIsTooManyBytesBehindIsEnded`, and `TestASubscriberHearsWhatCometBFTsBusWouldTellIt`, which compares the two.
 

@@ -134,7 +134,8 @@ func (f *Feed) publish(kind string, build func() (events []*Event, bytes int)) {
 		return
 	}
 	events, bytes := build()
+	shared := batch{events, bytes + eventBytes*len(events), new(sync.Map)}
 	for _, s := range takers {
-		s.add(batch{events, bytes + eventBytes*len(events)})
+		s.add(shared)
 	}
 }

@@ -88,3 +88,13 @@ func TestOnlyASubscriberThatIsTooManyBytesBehindIsEnded(t *testing.T) {
 	require.NoError(t, feed.Unsubscribe("stuck", nil))
 	require.ErrorIs(t, headers.Await(), pubsub.ErrUnsubscribed)
 }
+
+func TestABlockThatHasNothingForAWalletCostsItOneLook(t *testing.T) {
+	var feed Feed
+	wallet, err := feed.Subscribe("", query.MustCompile("tm.event = 'Tx' AND transfer.recipient = 'c'"), 1<<20)
+	require.NoError(t, err)
+	require.NoError(t, feed.PublishBlock(blockOf(1)))
+	require.Equal(t, 3, wallet.Behind())
+	wallet.Next()
+	require.Zero(t, wallet.Behind())
+}

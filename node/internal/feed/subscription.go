@@ -25,6 +25,7 @@ type Subscription struct {
 
 	mu            sync.Mutex
 	queue         []batch
+	passed        int // of the first batch's events
 	events, bytes int
 }
 
@@ -33,6 +34,24 @@ type equality struct{ tag, value string }
 type batch struct {
 	events []*Event
 	bytes  int
+	values *sync.Map // by tag, a function that returns all that its events have
+}
+
+// has spares each of a crowd of wallets a look at every transaction of a block, though none is theirs.
+func (b batch) has(c equality) bool {
+	values, known := b.values.Load(c.tag)
+	if !known {
+		values, _ = b.values.LoadOrStore(c.tag, sync.OnceValue(func() map[string]bool {
+			all := map[string]bool{}
+			for _, event := range b.events {
+				for _, value := range event.Attributes()[c.tag] {
+					all[value] = true
+				}
+			}
+			return all
+		}))
+	}
+	return values.(func() map[string]bool)()[c.value]
 }
 
 func newSubscription(wanted *query.Query, mostBytes int) *Subscription {
@@ -87,27 +106,38 @@ func (s *Subscription) Behind() int {
 	return s.events
 }
 
-// Next looks at one event, and returns that if it matches. looked is false if there was none.
+// Next looks at one event, and returns that if it matches, or else passes over a batch in which none can. looked is false if there was none.
 func (s *Subscription) Next() (match *Event, looked bool) {
-	event := s.pop()
-	if event == nil || !s.matches(event.Attributes()) {
-		return nil, event != nil
+	first, at := s.first()
+	if first.events == nil {
+		return nil, false
 	}
-	return event, true
+	if at == 0 && len(first.events) > 1 && slices.ContainsFunc(s.equalities, func(c equality) bool { return !first.has(c) }) {
+		s.pass(len(first.events))
+		return nil, true
+	}
+	if s.pass(1); s.matches(first.events[at].Attributes()) {
+		return first.events[at], true
+	}
+	return nil, true
 }
 
-func (s *Subscription) pop() (event *Event) {
+func (s *Subscription) first() (_ batch, passed int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.queue) == 0 {
-		return nil
+		return batch{}, 0
 	}
-	first := &s.queue[0]
-	if event, first.events, s.events = first.events[0], first.events[1:], s.events-1; len(first.events) == 0 {
-		s.bytes -= first.bytes
-		*first, s.queue = batch{}, s.queue[1:]
+	return s.queue[0], s.passed
+}
+
+func (s *Subscription) pass(events int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.events, s.passed = s.events-events, s.passed+events; len(s.queue) > 0 && s.passed == len(s.queue[0].events) {
+		s.bytes, s.passed = s.bytes-s.queue[0].bytes, 0
+		s.queue[0], s.queue = batch{}, s.queue[1:]
 	}
-	return event
 }
 
 func (s *Subscription) matches(attributes map[string][]string) bool {
