@@ -26,7 +26,7 @@ import (
 const broadcastPath = "/cosmos/tx/v1beta1/txs"
 
 func asText(tx []byte) string    { return `"` + base64.StdEncoding.EncodeToString(tx) + `"` }
-func asNumbers(tx []byte) string { return strings.ReplaceAll(fmt.Sprint(tx), " ", ",") }
+func asNumbers(tx []byte) string { return strings.ReplaceAll(fmt.Sprintf("%d", tx), " ", ",") }
 
 func broadcastCall(params string) string {
 	return `{"jsonrpc": "2.0", "id": 1, "method": "broadcast_tx_sync", "params": ` + params + "}"
@@ -49,7 +49,7 @@ func postWithNoPath(address, body string) {
 	conn := must(net.Dial("tcp", strings.TrimPrefix(address, "http://")))
 	defer conn.Close()
 	must(fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: view\r\nContent-Length: %d\r\n\r\n%s", address, len(body), body))
-	response := must(http.ReadResponse(bufio.NewReader(conn), nil))
+	response := must(http.ReadResponse(bufio.NewReader(conn), nil)) //nolint:bodyclose // it is
 	defer response.Body.Close()
 	must(io.ReadAll(response.Body))
 }
