@@ -12,6 +12,6 @@ The offender is punished in each case. The chain goes on, since a quorum has pas
 
 **Cause.** CometBFT's pool needs the header, an application cannot give it one, and a proposer cannot leave a pending piece out.
 
-**Tried.** [Shortening the evidence window](evidence-without-history.md) leaves expired pieces pending, which can give a block that no syncing node accepts. What remains is to allow no evidence in blocks from a plan's approval until an unbonding period after the handoff. That needs every kind of node to report by transaction, and couriers to read those reports for a provider.
+**Tried.** [Shortening the evidence window](evidence-without-history.md) leaves expired pieces pending, which can give a block that no syncing node accepts. What remains is to allow no evidence in blocks from a plan's approval until an unbonding period after the handoff. That needs every kind of node to report by transaction, which one with its own `start` cannot. And pieces that are never committed are gossiped for longer, so nodes would hang up more.
 
 **Test.** `TestAStockNodeOutlivesEvidenceFromBeforeItJoined`, marked as expected to fail.

@@ -18,7 +18,7 @@ Three facts of CometBFT's code decide it, in 0.38, 0.39 and 0.40 alike.
 | Disarm on a block with evidence, and reject proposals with it at H and L | By fact 1, every old proposer that holds a piece is rejected for ever, so the chain stalls at H |
 | `max_bytes` of zero from the arming to L | **Kept.** Proposers obey it, and nothing that is pending becomes invalid. A confirming heartbeat names the arming's height or a later one, so it proves that the node got past all earlier evidence. |
 | That, and then an evidence window that begins at the handoff | The design that we began with. It fails twice over: see below. |
-| Zero from the plan's approval until an unbonding period after L | It would also end [B25](bug-B25-stock-nodes-without-the-header.md). But for weeks no block would carry a new validator's double-sign, couriers read only blocks, and each change to a list would begin those weeks again. |
+| Zero from the plan's approval until an unbonding period after L | It would also end [B25](bug-B25-stock-nodes-without-the-header.md). But for weeks no block would carry a new validator's double-sign, a daemon with its own `start` reports nothing, and each change to a list would begin those weeks again. |
 
 **Why the window is left alone.** We gave CometBFT 0.38.27's pool a piece, let one block pass, and shortened both ages. A hundred blocks later it still proposed that piece and called it valid, while a fresh pool called it too old. Any double-sign in the armed blocks would be such a piece, on every new validator. They would commit it, and no syncing node would ever accept that block. To reject it in `ProcessProposal` would stall the chain instead, even one whose validators all have their history. Also, the SDK keeps blocks for `max_age_num_blocks`, so each node with `min-retain-blocks` would at once delete what late relayers need.
 

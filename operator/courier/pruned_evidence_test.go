@@ -91,3 +91,23 @@ func TestEvidenceBelowAnEndpointsBlocksIsChargedOrReported(t *testing.T) {
 		assert.Equal(t, c.risk, riskOf(w.blindSpot(t.Context())).Cause, name)
 	}
 }
+
+func TestADoubleVoteThatNoBlockHasIsChargedOnce(t *testing.T) {
+	t.Parallel()
+	chain := ibcclienttest.Start(t, "alder-1")
+	chain.WaitBlocks(6)
+	joined := types.Changeover{Plan: planFor(t, providertypes.Terms{ConsumerId: "0"}), Phase: types.PhaseSwitched, HandoffHeight: 1}
+	through, err := ibcclient.Dial(chain.ID(), answering(t, chain.RPC, map[string]proto.Message{
+		"/changeover.v1.Query/History":     &types.QueryHistoryResponse{Changeovers: []types.Changeover{joined}},
+		"/changeover.v1.Query/DoubleVotes": &types.QueryDoubleVotesResponse{Evidence: [][]byte{[]byte("junk"), nil, sampleEvidence(t)[0].Bytes()}},
+	}))
+	require.NoError(t, err)
+	var w witness
+	require.Error(t, w.search(t.Context(), through), "the junk")
+	require.Len(t, w.charges, 1)
+	require.Equal(t, "0", w.charges[0].consumerID)
+
+	w.charges = nil // the provider has punished it
+	require.Error(t, w.search(t.Context(), through))
+	require.Empty(t, w.charges)
+}

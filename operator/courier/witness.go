@@ -2,12 +2,14 @@ package courier
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	cmttypes "github.com/cometbft/cometbft/types"
@@ -31,9 +33,10 @@ var noEvidence = cmttypes.EvidenceList{}.Hash()
 // witness is all that one endpoint has said. It can hide evidence by its headers, its history or its heights, and crowd
 // evidence out with forgeries. So every endpoint is searched, and nothing that one says bears on another's search.
 type witness struct {
-	tip        int64     // every block up to here has been searched, or need not be, or is unsearched
-	unsearched []stretch // the lowest first
-	charges    []*charge // the next to be tried comes first
+	tip        int64           // every block up to here has been searched, or need not be, or is unsearched
+	unsearched []stretch       // the lowest first
+	charges    []*charge       // the next to be tried comes first
+	reported   map[string]bool // the double votes that it last listed, and that have been charged
 
 	history   []types.Changeover // as of the tip
 	incumbent string
@@ -64,6 +67,7 @@ func (w *witness) search(ctx context.Context, chain *ibcclient.Chain) (failures 
 	if err := w.moveTo(ctx, chain, status.SyncInfo); err != nil {
 		return err
 	}
+	failures = w.hearReports(ctx, chain)
 	for i := range slices.Backward(w.unsearched) {
 		s := &w.unsearched[i]
 		for s.first <= s.last && len(w.charges) < maxCharges && time.Now().After(s.retry) && time.Now().Before(turnEnds) {
@@ -161,16 +165,46 @@ func (w *witness) hear(ctx context.Context, chain *ibcclient.Chain, header *cmtt
 		return err
 	}
 	for _, evidence := range found {
-		if consumerID, ok := consumerAt(w.incumbent, w.history, answersAsOf(w.history, evidence)); ok {
-			w.accuse(infraction{evidence, consumerID})
-		}
+		w.accuse(evidence)
 	}
 	return nil
 }
 
-func (w *witness) accuse(i infraction) {
+// hearReports takes the double votes that came to the chain in transactions, since its validators had no header for them.
+func (w *witness) hearReports(ctx context.Context, chain *ibcclient.Chain) (err error) {
+	if w.ownUntil(w.tip) == w.tip {
+		return nil
+	}
+	answer, err := types.NewQueryClient(chain).DoubleVotes(ctx, &types.QueryDoubleVotesRequest{})
+	if lacksModule(err) { // or runs a release that takes no reports
+		return nil
+	} else if err != nil {
+		return err
+	}
+	charged := w.reported
+	w.reported = map[string]bool{}
+	for _, encoded := range answer.Evidence {
+		if !charged[string(encoded)] {
+			var votes cmtproto.DuplicateVoteEvidence
+			malformed := votes.Unmarshal(encoded)
+			evidence, invalid := cmttypes.DuplicateVoteEvidenceFromProto(&votes)
+			// The history covers no later height than the tip.
+			if err = cmp.Or(err, malformed, invalid); malformed != nil || invalid != nil || evidence.Height() > w.tip || len(w.charges) >= maxCharges {
+				continue
+			}
+			w.accuse(evidence)
+		}
+		w.reported[string(encoded)] = true
+	}
+	return err
+}
+
+// accuse passes over evidence for which no provider's validator answers.
+func (w *witness) accuse(evidence cmttypes.Evidence) {
+	consumerID, ok := consumerAt(w.incumbent, w.history, answersAsOf(w.history, evidence))
+	i := infraction{evidence, consumerID}
 	key := i.key()
-	if !slices.ContainsFunc(w.charges, func(c *charge) bool { return c.offence == key }) {
+	if ok && !slices.ContainsFunc(w.charges, func(c *charge) bool { return c.offence == key }) {
 		w.charges = append(w.charges, &charge{infraction: i, offence: key})
 	}
 }

@@ -32,6 +32,7 @@ func (AppModule) AutoCLIOptions() *autocliv1.ModuleOptions {
 			{RpcMethod: "StakersShare", Short: "Show the share of the inflation that the signers' pay leaves to the stakers"},
 			{RpcMethod: "KeyRotations", Short: "List the listed keys that have been replaced"},
 			{RpcMethod: "Profiles", Short: "List what validators have changed of their own listings, and who has resigned"},
+			{RpcMethod: "DoubleVotes", Short: "List the double votes that transactions have reported"},
 			{RpcMethod: "History", Short: "List every changeover, or a page of them"},
 			{
 				RpcMethod: "PastValidators", Use: "past-validators [height] [validators-hash]", Short: "Show the validator set of a past height",

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/evidence"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmtversion "github.com/cometbft/cometbft/proto/tendermint/version"
 	cmttypes "github.com/cometbft/cometbft/types"
@@ -73,6 +74,15 @@ func TestAReportedDoubleVoteCostsTheOldStakeForAWholeUnbondingPeriod(t *testing.
 	fleeing := must(c.app.StakingKeeper.GetUnbondingDelegation(c.state(), account("old2"), operator("old2")))
 	require.Equal(t, stake(19).Amount, fleeing.Entries[0].Balance)
 	require.ErrorContains(t, c.try(doubleVote("old1", 3)), "already")
+
+	var kept types.QueryDoubleVotesResponse // for couriers
+	c.query("/changeover.v1.Query/DoubleVotes", &types.QueryDoubleVotesRequest{}, &kept)
+	require.Len(t, kept.Evidence, 2)
+	for _, encoded := range kept.Evidence {
+		var votes cmtproto.DuplicateVoteEvidence
+		require.NoError(t, votes.Unmarshal(encoded))
+		require.NoError(t, evidence.VerifyDuplicateVote(must(cmttypes.DuplicateVoteEvidenceFromProto(&votes)), chainID, c.sets[votes.VoteA.Height]))
+	}
 
 	c.now = c.now.Add(2 * time.Hour)
 	c.block()

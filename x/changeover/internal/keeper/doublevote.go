@@ -3,6 +3,7 @@ package keeper
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"cosmossdk.io/core/comet"
 	cmttypes "github.com/cometbft/cometbft/types"
@@ -49,10 +50,17 @@ func (k *Keeper) DoubleVote(goCtx context.Context, msg *types.MsgDoubleVote) (*t
 	if err != nil {
 		return nil, err
 	}
-	if !set.Has(offender) {
+	seat := set.Only(handoff.AddressSet{offender: true})
+	if len(seat) == 0 {
 		return nil, types.ErrEvidence.Wrapf("%s was no validator at height %d", consAddress(offender), at.Height)
 	}
-	return &types.MsgDoubleVoteResponse{}, k.report(ctx, comet.DuplicateVote, at, set, handoff.AddressSet{offender: true})
+	evidence := cmttypes.DuplicateVoteEvidence{VoteA: a, VoteB: b, ValidatorPower: seat.Total(), TotalVotingPower: set.Total(), Timestamp: at.Time}
+	return &types.MsgDoubleVoteResponse{}, errors.Join(k.report(ctx, comet.DuplicateVote, at, set, seat.Addresses()), k.doubleVotes.Set(ctx, c, evidence.Bytes()))
+}
+
+func (q queries) DoubleVotes(ctx context.Context, _ *types.QueryDoubleVotesRequest) (*types.QueryDoubleVotesResponse, error) {
+	evidence, err := stored.Values(ctx, q.doubleVotes)
+	return &types.QueryDoubleVotesResponse{Evidence: evidence}, err
 }
 
 type verifier interface {

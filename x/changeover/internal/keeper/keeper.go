@@ -115,6 +115,7 @@ type Keeper struct {
 	// These are for evidence in transactions, of which a new genesis takes none from before its firstHeight.
 	reports       collections.Map[charge, types.Offence]
 	answered      collections.Map[charge, int64] // up to this height
+	doubleVotes   collections.Map[charge, []byte]
 	firstHeight   collections.Item[int64]
 	evidenceLimit collections.Item[types.EvidenceLimit]
 	// scales has each change of an overlap's scale, by the first height that has it. It is not exported either.
@@ -184,6 +185,7 @@ func New(cfg Config) *Keeper {
 		handoffHeaders:  collections.NewMap(schema, collections.NewPrefix(91), "handoff_headers", collections.Int64Key, collections.BytesValue),
 		reports:         collections.NewMap(schema, collections.NewPrefix(120), "reports", charges, codec.CollValue[types.Offence](cfg.Codec)),
 		answered:        collections.NewMap(schema, collections.NewPrefix(121), "answered", charges, collections.Int64Value),
+		doubleVotes:     collections.NewMap(schema, collections.NewPrefix(124), "double_votes", charges, collections.BytesValue),
 		firstHeight:     collections.NewItem(schema, collections.NewPrefix(122), "first_height", collections.Int64Value),
 		evidenceLimit:   collections.NewItem(schema, collections.NewPrefix(123), "evidence_limit", codec.CollValue[types.EvidenceLimit](cfg.Codec)),
 		scales:          collections.NewMap(schema, collections.NewPrefix(92), "scales", collections.Int64Key, collections.Int64Value),
