@@ -6,7 +6,7 @@
 
 **Cause.** Nothing bounded the pieces for one offence. We synced once for each. CometBFT's listing of pending pieces is quadratic, and the module tried to punish each.
 
-**Fix, on our nodes.** An offence is a key, a height and a kind. The node keeps and passes on one piece for each, none for one that a block has had, and four at a time against one key, since its holder can sign for every height. Variants are dropped before they are verified or logged. A block costs one sync, and a start reads each block of evidence once, and weeds out a heap that an earlier binary left. In the review's script, blocks now keep their pace of 1 to 2 s.
+**Fix, on our nodes.** An offence is a key, a height and a kind. The node keeps and passes on one piece for each, none for one that a block has had, and four at a time against one key, since its holder can sign for every height. It drops its piece when a variant or a report of that offence is committed. Variants are dropped before they are verified or logged. A block costs one sync, and a start reads each block of evidence once, and weeds out a heap that an earlier binary left. In the review's script, blocks now keep their pace of 1 to 2 s.
 
 The node still votes for a block with variants. A stock proposer cannot leave them out, so to refuse them would silence it until they expired.
 
@@ -24,4 +24,4 @@ With that, the review's script on five stock nodes that shared four busy cores m
 
 **Cost.** Our node forgets committed offences at a restart, which can let one more piece in. `broadcast_evidence` succeeds for a variant that it drops.
 
-**Tests.** `TestOneOffenceGivesOnePiece`, `TestAKeyHasFewOffencesPendingAtATime` and `TestAFullBlockOfEvidenceCostsOneSyncAndOneRead` in the node, and `TestRepeatedEvidenceNarrowsBlocksForAWhile` in the module.
+**Tests.** `TestOneOffenceGivesOnePiece`, `TestAPieceIsDroppedOnceItsOffenceIsPunishedOtherwise`, `TestAKeyHasFewOffencesPendingAtATime` and `TestAFullBlockOfEvidenceCostsOneSyncAndOneRead` in the node, and `TestRepeatedEvidenceNarrowsBlocksForAWhile` in the module.

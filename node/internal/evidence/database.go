@@ -34,7 +34,7 @@ func (p *poolDB) want(evidence cmttypes.Evidence) error {
 // Set fails for a piece that must not become pending, and the pool then neither counts it nor passes it on.
 func (p *poolDB) Set(key, value []byte) error {
 	if key[0] == committed {
-		return nil // record has written it
+		return nil // record has written it, if a block has the piece
 	}
 	evidence, err := decode(value)
 	if err != nil {
@@ -49,7 +49,7 @@ func (p *poolDB) Set(key, value []byte) error {
 		return err
 	}
 	if err = p.DB.Set(key, value); err == nil {
-		p.known.pending[string(key)] = offencesIn(evidence)
+		p.known.pending[string(key)] = evidence
 	}
 	return err
 }

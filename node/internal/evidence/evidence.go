@@ -16,6 +16,7 @@ package evidence
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	dbm "github.com/cometbft/cometbft-db"
@@ -73,5 +74,5 @@ func (p *Pool) Update(state comet.State, list cmttypes.EvidenceList) {
 			panic(fmt.Errorf("record the evidence of block %d: %w", state.LastBlockHeight, err)) // the next start recalls it
 		}
 	}
-	p.EvidencePool.Update(state, list)
+	p.EvidencePool.Update(state, slices.Concat(list, p.db.spent())) // which is the one way to have it drop a piece
 }

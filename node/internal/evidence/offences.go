@@ -1,14 +1,17 @@
 package evidence
 
 import (
+	"context"
 	"errors"
 	"slices"
 
+	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/p2p"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/recent"
+	"example.org/changeover/x/changeover/types"
 )
 
 // mostPending is how many of one key's offences wait for a block at a time. Whoever holds the key can make one for each height.
@@ -43,19 +46,19 @@ func offencesIn(evidence cmttypes.Evidence) (all []offence) {
 
 // offences are those that the node has evidence of. One that it forgets, as in a restart, costs the chain one more piece.
 type offences struct {
-	pending   map[string][]offence // by the piece's key
+	pending   map[string]cmttypes.Evidence // by its key
 	committed *recent.Set[offence]
 }
 
 func newOffences() offences {
-	return offences{map[string][]offence{}, recent.New[offence](cmttypes.MaxVotesCount)}
+	return offences{map[string]cmttypes.Evidence{}, recent.New[offence](cmttypes.MaxVotesCount)}
 }
 
 // want fails unless a piece tells of a new offence, by somebody who has room for one.
 func (o offences) want(evidence cmttypes.Evidence) error {
 	waiting := map[string][]offence{}
 	for _, piece := range o.pending {
-		for _, one := range piece {
+		for _, one := range offencesIn(piece) {
 			waiting[one.offender] = append(waiting[one.offender], one)
 		}
 	}
@@ -70,6 +73,32 @@ func (o offences) want(evidence cmttypes.Evidence) error {
 		}
 	}
 	return refusal
+}
+
+// spent lists the pending pieces whose offences have all been punished, by a variant or by a report. Peers would never take them.
+func (p *poolDB) spent() (list cmttypes.EvidenceList) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, piece := range p.known.pending {
+		if !slices.ContainsFunc(offencesIn(piece), func(one offence) bool { return !p.known.committed.Has(one) }) {
+			list = append(list, piece)
+		}
+	}
+	return list
+}
+
+// FinalizeBlock notes the offences that the module has taken from transactions.
+func (a abstainer) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	res, err := a.Application.FinalizeBlock(ctx, req)
+	// Free transactions end a block, so payments need not be read.
+	for i := len(req.Txs) - 1; err == nil && i >= 0 && types.IsHeartbeatTx(req.Txs[i]); i-- {
+		if report := types.DoubleVoteIn(req.Txs[i]); report != nil && res.TxResults[i].IsOK() {
+			if vote, _, malformed := report.Votes(); malformed == nil {
+				a.pool.db.known.committed.Add(offence{string(vote.ValidatorAddress), vote.Height, false})
+			}
+		}
+	}
+	return res, err
 }
 
 // AddEvidence serves broadcast_evidence. A variant succeeds, as a copy does, since its offence will be punished.

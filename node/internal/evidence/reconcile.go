@@ -60,7 +60,7 @@ func (p *poolDB) weedPending() error {
 		if has, err := p.Has(keyOf(committed, evidence)); has || err != nil || p.known.want(evidence) != nil {
 			return cmp.Or(err, batch.Delete(key))
 		}
-		p.known.pending[string(key)] = offencesIn(evidence)
+		p.known.pending[string(key)] = evidence
 		return nil
 	})
 	if err != nil {

@@ -5,8 +5,11 @@ import (
 	"time"
 
 	dbm "github.com/cometbft/cometbft-db"
+	abci "github.com/cometbft/cometbft/abci/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/x/changeover/types"
 )
 
 // watchedDB runs something, once, in the middle of the next read. The pool reads the state's database to verify a piece.
@@ -138,4 +141,20 @@ func TestAPieceThatHasExpiredWhilePendingIsNotProposed(t *testing.T) {
 	n.commit()
 	require.Empty(t, n.toPropose())
 	require.False(t, n.prevotes(old), "a node that syncs would refuse that block")
+}
+
+// It would be gossiped until it expired, and each stock peer without its header would hang up.
+func TestAPieceIsDroppedOnceItsOffenceIsPunishedOtherwise(t *testing.T) {
+	n := newTestNode(t)
+	first, second := n.reported(1), n.reported(2)
+	n.commit(variants(first, 1)...)
+	require.Equal(t, []cmttypes.Evidence{second}, n.toPropose())
+
+	report := must(types.FreeTx(must(types.NewMsgDoubleVote(second.(*cmttypes.DuplicateVoteEvidence)))))
+	must(n.app.FinalizeBlock(t.Context(), &abci.RequestFinalizeBlock{Txs: [][]byte{report}}))
+	n.commit()
+	n.gossip(first, second)
+	require.Empty(t, n.toPropose())
+	require.Nil(t, n.stock.EvidenceFront())
+	require.True(t, n.prevotes(first, second), "no block has had either")
 }

@@ -10,6 +10,7 @@ import (
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
+	"github.com/cosmos/gogoproto/proto"
 )
 
 const (
@@ -115,4 +116,12 @@ func IsHeartbeatTx(tx []byte) bool {
 	var body txtypes.TxBody
 	return len(tx) <= longest && bytes.Contains(tx, []byte(prefix)) && raw.Unmarshal(tx) == nil && body.Unmarshal(raw.BodyBytes) == nil &&
 		len(body.Messages) == 1 && slices.Contains([]string{prefix + "Heartbeat", prefix + "Lease", prefix + "DoubleVote"}, body.Messages[0].TypeUrl)
+}
+
+// readFree reports whether a transaction is free, and has a message of this type.
+func readFree(tx []byte, into sdk.Msg) bool {
+	var raw txtypes.TxRaw
+	var body txtypes.TxBody
+	return IsHeartbeatTx(tx) && raw.Unmarshal(tx) == nil && body.Unmarshal(raw.BodyBytes) == nil &&
+		body.Messages[0].TypeUrl == sdk.MsgTypeURL(into) && proto.Unmarshal(body.Messages[0].Value, into) == nil
 }

@@ -7,7 +7,6 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
-	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 )
 
 // Each of these prefixes, in the module's store, is followed by a consensus address.
@@ -54,14 +53,10 @@ func (m *MsgLease) Proposal() *cmtproto.Proposal {
 
 // LeaseClaimIn returns a transaction's claim to a lease, valid or not, or nil if it is no such transaction.
 func LeaseClaimIn(tx []byte) *MsgLease {
-	var raw txtypes.TxRaw
-	var body txtypes.TxBody
-	claim := new(MsgLease)
-	if !IsHeartbeatTx(tx) || raw.Unmarshal(tx) != nil || body.Unmarshal(raw.BodyBytes) != nil ||
-		body.Messages[0].TypeUrl != sdk.MsgTypeURL(claim) || claim.Unmarshal(body.Messages[0].Value) != nil {
-		return nil
+	if claim := new(MsgLease); readFree(tx, claim) {
+		return claim
 	}
-	return claim
+	return nil
 }
 
 // CheckAge says why a claim is of no use in a block of the given height.
