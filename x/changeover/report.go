@@ -101,7 +101,13 @@ func reportForgedHeader(cmd *cobra.Command, clientCtx client.Context, evidence *
 func trueHeader(cmd *cobra.Command, clientCtx client.Context, height int64) (*cmttypes.SignedHeader, error) {
 	if path, _ := cmd.Flags().GetString(trueHeaderFlag); path != "" {
 		own := new(cmttypes.SignedHeader)
-		return own, readCometJSON(path, own)
+		if err := readCometJSON(path, own); err != nil {
+			return nil, err
+		}
+		if own.Header == nil || own.Commit == nil {
+			return nil, fmt.Errorf("%s has no header and commit", path)
+		}
+		return own, nil
 	}
 	node, err := clientCtx.GetNode()
 	if err != nil {
