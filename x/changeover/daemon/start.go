@@ -2,9 +2,6 @@ package daemon
 
 import (
 	"context"
-	"fmt"
-	"os"
-	"path/filepath"
 
 	"github.com/cometbft/cometbft/rpc/client/local"
 	"github.com/cosmos/cosmos-sdk/client"
@@ -20,9 +17,6 @@ import (
 
 // heartbeatsFlag is on by default, or the chain would never count the validator as ready.
 const heartbeatsFlag = "heartbeats"
-
-// longestSocketDir leaves room for a short name within the kernel's limit.
-const longestSocketDir = 100
 
 // StartCommand is [server.StartCmdWithOptions], with the sender of heartbeats, and room for them in the mempool and in proposals.
 func StartCommand(newApp servertypes.AppCreator, defaultHome string, options server.StartCmdOptions) *cobra.Command {
@@ -73,6 +67,7 @@ type start struct {
 	*server.Context
 	sends       bool
 	relay       *ready.Relay
+	socketDir   string // the relay's
 	keys        *ready.KeyFiles
 	watch       ready.Watch
 	doubleVotes doubleVotes
@@ -83,41 +78,11 @@ type start struct {
 func (s *start) log() ready.Logger { return s.Logger.With("module", "changeover") }
 
 func (s *start) wrap(app servertypes.Application, _ servertypes.AppOptions) servertypes.Application {
+	s.removeOldSockets()
 	if err := applyDecided(app, s.Config, s.Viper); err != nil {
 		s.log().Error("CometBFT may refuse the block at which the node stopped", "err", err)
 	}
 	return newApplication(app, s.Config, &s.watch, s.sends)
-}
-
-// startRelay takes over priv_validator_laddr, and has CometBFT listen on a socket that only this user can reach.
-func (s *start) startRelay() (stop func(), err error) {
-	public := s.Config.PrivValidatorListenAddr
-	if !s.sends || public == "" {
-		return func() {}, nil
-	}
-	if !ready.CanRelay(public) {
-		s.sends = false
-		s.log().Error("This validator can send no heartbeats or notice, since its priv_validator_laddr begins with neither tcp:// nor unix://")
-		return func() {}, nil
-	}
-	dir, err := os.MkdirTemp("", "relay") // a socket's path must be short, and the home's may not be
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithCancel(context.Background())
-	stop = func() { cancel(); _ = os.RemoveAll(dir) }
-	s.Config.PrivValidatorListenAddr = "unix://" + filepath.Join(dir, "signer")
-	if len(dir) > longestSocketDir {
-		err = fmt.Errorf("%s is too long a path for the remote signer's socket: set TMPDIR to a shorter one", dir)
-	} else {
-		s.relay, err = ready.NewRelayAs(s.Config.NodeKeyFile(), public, s.Config.PrivValidatorListenAddr, s.log())
-	}
-	if err != nil {
-		stop()
-		return nil, err
-	}
-	go s.relay.Run(ctx)
-	return stop, nil
 }
 
 // send never stops the node: a validator that cannot send heartbeats can still sign.

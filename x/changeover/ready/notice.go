@@ -78,6 +78,10 @@ func (s *Sender) stayer(limit *time.Timer) func(Tip, Status) bool {
 		switch {
 		case now.Halted:
 			return status.MustStay
+		case s.cfg.CarriesLastBlock && awaitsNewSet(status, s.cfg.Address) && isRelay(status):
+			// It may be a new validator's sentry, whose restart is what would end the stall. Its peers have had L by then.
+			limit.Reset(stallTime + stallBlocks*now.Pace)
+			return true
 		case s.cfg.CarriesLastBlock && awaitsNewSet(status, s.cfg.Address):
 			sayCarrying()
 			limit.Stop() // a stall is just when the new set needs it
@@ -126,6 +130,9 @@ func (s *Sender) giveNotice(ctx context.Context, isNeeded func(Tip, Status) bool
 			taken = true // there is none to give
 		case released && !needed && status.NoticeHeight == 0: // it asks again, since the block that it stayed for may have been H
 			return lackOfQuorum(status)
+		case sent && taken && !status.GaveNotice && status.Counted: // a heartbeat has undone the notice, and this process sends none
+			s.cfg.Log.Info("Stopping at once, since another node signs with this key, and has taken the notice back")
+			return nil
 		case !sent && s.arriving.Load() && (status.GaveNotice || mayGainSeat(status)): // it must give notice once that heartbeat has landed
 		case status.GaveNotice:
 			if !taken {
@@ -149,7 +156,7 @@ func (s *Sender) giveNotice(ctx context.Context, isNeeded func(Tip, Status) bool
 			released = taken && !needed
 		case <-ctx.Done():
 			switch {
-			case needed && !now.Halted:
+			case needed && !now.Halted && !isRelay(status):
 				return errStillNeeded
 			case taken:
 				return lackOfQuorum(status)

@@ -94,31 +94,32 @@ func TestAStopWaitsForItsNoticeAndNoLonger(t *testing.T) {
 		sends bool
 		takes time.Duration
 	}{
-		"the chain needs it":       {func(n *node) { n.neededTo = 25 }, true, 16 * time.Second},
-		"for a long time":          {func(n *node) { n.neededTo = 1000 }, true, 991 * time.Second},
-		"in blocks of 15 s":        {func(n *node) { n.now.Pace, n.status.MustStay, n.neededTo = 15*time.Second, true, 13 }, true, time.Minute},
-		"in blocks of a minute":    {func(n *node) { n.now.Pace, n.status.MustStay, n.neededTo = time.Minute, true, 13 }, true, 4 * time.Minute},
-		"needed, but in a stall":   {func(n *node) { n.stalled, n.status.MustStay = true, true }, true, stallTime},
-		"a stall in blocks of 6 s": {func(n *node) { n.stalled, n.status.MustStay, n.now.Pace = true, true, 6*time.Second }, true, 64 * time.Second},
-		"a query fails at first":   {func(n *node) { n.failsUntil = time.Now().Add(450 * time.Millisecond) }, true, 2 * time.Second},
-		"a sentry, with no plan":   {func(n *node) { n.status = Status{Unknown: true} }, false, 0},
-		"a sentry, during a plan":  {func(n *node) { n.status = Status{Unknown: true, Pending: true} }, false, 3 * time.Second},
-		"and its validator stays":  {func(n *node) { n.status, n.leaversTo = Status{Unknown: true, Pending: true}, 30 }, false, 22 * time.Second},
-		"a sentry, after L+1":      {func(n *node) { n.status, n.carries = Status{Unknown: true, ChangingHands: true, Switched: true}, true }, false, 0},
-		"after H, for L":           {func(n *node) { n.status.NoticeHeight, n.status.MustStay, n.neededTo = 0, true, 11 }, false, 2 * time.Second},
-		"its last block is H":      {func(n *node) { n.neededFrom, n.neededTo = 12, 13 }, true, 4 * time.Second},
-		"and its block is slow":    {func(n *node) { n.status.MustStay, n.now.Overdue, n.neededTo = true, true, 13 }, true, 4 * time.Second},
-		"until the chain has it":   {func(*node) {}, true, 2 * time.Second},
-		"blocks take six seconds":  {func(n *node) { n.now.Pace = 6 * time.Second }, true, 12 * time.Second},
-		"a proposer is absent":     {func(n *node) { n.now.Overdue, n.now.Committed, n.lostRound = true, time.Now(), 2*time.Second }, true, 4 * time.Second},
-		"needed, but at a halt":    {func(n *node) { n.stalled, n.now.Halted, n.status.MustStay = true, true, true }, true, gossipTime},
-		"the plan is a block old":  {func(n *node) { n.takesFrom = 11 }, true, 3 * time.Second},
-		"no plan, or no seat":      {func(n *node) { n.status.NoticeHeight = 0 }, false, 0},
-		"it is behind":             {func(n *node) { n.now.Following = false }, false, 0},
-		"its guard withholds":      {func(n *node) { n.doubt = errors.New("a twin") }, false, 0},
-		"proposers drop it":        {func(n *node) { n.dropping = true }, true, noticeTime},
-		"the chain has halted":     {func(n *node) { n.stalled, n.now.Overdue = true, true }, true, gossipTime},
-		"the application hangs":    {func(n *node) { n.hung = make(chan struct{}) }, false, noticeTime},
+		"the chain needs it":        {func(n *node) { n.neededTo = 25 }, true, 16 * time.Second},
+		"for a long time":           {func(n *node) { n.neededTo = 1000 }, true, 991 * time.Second},
+		"in blocks of 15 s":         {func(n *node) { n.now.Pace, n.status.MustStay, n.neededTo = 15*time.Second, true, 13 }, true, time.Minute},
+		"in blocks of a minute":     {func(n *node) { n.now.Pace, n.status.MustStay, n.neededTo = time.Minute, true, 13 }, true, 4 * time.Minute},
+		"needed, but in a stall":    {func(n *node) { n.stalled, n.status.MustStay = true, true }, true, stallTime},
+		"a stall in blocks of 6 s":  {func(n *node) { n.stalled, n.status.MustStay, n.now.Pace = true, true, 6*time.Second }, true, 64 * time.Second},
+		"a query fails at first":    {func(n *node) { n.failsUntil = time.Now().Add(450 * time.Millisecond) }, true, 2 * time.Second},
+		"a sentry, with no plan":    {func(n *node) { n.status = Status{Unknown: true} }, false, 0},
+		"a sentry, during a plan":   {func(n *node) { n.status = Status{Unknown: true, Pending: true} }, false, 3 * time.Second},
+		"and its validator stays":   {func(n *node) { n.status, n.leaversTo = Status{Unknown: true, Pending: true}, 30 }, false, 22 * time.Second},
+		"a sentry, after L+1":       {func(n *node) { n.status, n.carries = Status{Unknown: true, ChangingHands: true, Switched: true}, true }, false, 0},
+		"a sentry, in a stall at L": {func(n *node) { n.status, n.carries, n.stalled = Status{Unknown: true, ChangingHands: true}, true, true }, false, stallTime},
+		"after H, for L":            {func(n *node) { n.status.NoticeHeight, n.status.MustStay, n.neededTo = 0, true, 11 }, false, 2 * time.Second},
+		"its last block is H":       {func(n *node) { n.neededFrom, n.neededTo = 12, 13 }, true, 4 * time.Second},
+		"and its block is slow":     {func(n *node) { n.status.MustStay, n.now.Overdue, n.neededTo = true, true, 13 }, true, 4 * time.Second},
+		"until the chain has it":    {func(*node) {}, true, 2 * time.Second},
+		"blocks take six seconds":   {func(n *node) { n.now.Pace = 6 * time.Second }, true, 12 * time.Second},
+		"a proposer is absent":      {func(n *node) { n.now.Overdue, n.now.Committed, n.lostRound = true, time.Now(), 2*time.Second }, true, 4 * time.Second},
+		"needed, but at a halt":     {func(n *node) { n.stalled, n.now.Halted, n.status.MustStay = true, true, true }, true, gossipTime},
+		"the plan is a block old":   {func(n *node) { n.takesFrom = 11 }, true, 3 * time.Second},
+		"no plan, or no seat":       {func(n *node) { n.status.NoticeHeight = 0 }, false, 0},
+		"it is behind":              {func(n *node) { n.now.Following = false }, false, 0},
+		"its guard withholds":       {func(n *node) { n.doubt = errors.New("a twin") }, false, 0},
+		"proposers drop it":         {func(n *node) { n.dropping = true }, true, noticeTime},
+		"the chain has halted":      {func(n *node) { n.stalled, n.now.Overdue = true, true }, true, gossipTime},
+		"the application hangs":     {func(n *node) { n.hung = make(chan struct{}) }, false, noticeTime},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -182,6 +183,23 @@ func TestAStopWhoseNoticeHasLapsedStaysUntilANewOneStands(t *testing.T) {
 		time.Sleep(10 * pace)
 		require.NoError(t, running.Err(), "it left while it was needed")
 		time.Sleep(10 * pace)
+		require.Error(t, running.Err())
+	})
+}
+
+func TestAStopEndsWhenAnotherNodeOfItsKeyUndoesItsNotice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &node{next: make(chan struct{}), status: Status{NoticeHeight: 8}, now: Tip{Height: 10, Following: true}, neededTo: 1000}
+		signalled, stop := context.WithCancel(t.Context())
+		running, cancel := senderOf(n).AfterNotice(signalled, func() {})
+		defer cancel()
+		go n.makeBlocks(running)
+		stop()
+		time.Sleep(1500 * time.Millisecond)
+		n.mu.Lock()
+		n.status, n.dropping = Status{NoticeHeight: 10, Counted: true}, true
+		n.mu.Unlock()
+		time.Sleep(3 * time.Second)
 		require.Error(t, running.Err())
 	})
 }
