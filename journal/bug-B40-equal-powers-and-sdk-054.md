@@ -16,7 +16,7 @@ On a stock node it also puts the block in CometBFT's index, since nothing would 
 **Cost.** From SDK 0.54 on, a stock start opens the block store and the state store once more.
 
 **Left open.**
-- *A stock node that takes the new binary one block early,* before it has stored the upgrade's block, refuses that block from its peers. Our nodes get round that through a private field. No public interface reaches the check. The old binary fetches the block and stops, and the new one then goes on. A supervisor that switches on `upgrade-info.json` is not early, unless the application executes proposals optimistically.
+- *A stock node that takes the new binary one block early,* before it has stored the upgrade's block, refuses that block from its peers ([B53](bug-B53-a-binary-changed-a-block-early.md)). Our nodes get round that through a private field. No public interface reaches the check. The old binary fetches the block and stops, and the new one then goes on. A supervisor that switches on `upgrade-info.json` is not early, unless the application executes proposals optimistically.
 - *A rolling upgrade from an earlier 0.38 to 0.38.27.* By reading, an unpatched node refuses a patched proposer's block whenever the medians differ. That costs rounds, and once two-thirds are patched it stops the unpatched nodes until they upgrade. The proposer's time is CometBFT's to choose. To require 0.38.27 in `-module50` and `-module53` would end it, but adopting promises to raise neither the SDK nor CometBFT, and two tests hold it to that. The wiring's reference says when to take that release.
 
 **Test.** `TestAStockNodeAppliesAndIndexesTheBlockAtWhichAnUpgradeStoppedIt`, on SDK 0.54 and 0.55.
