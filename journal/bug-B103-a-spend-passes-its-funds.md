@@ -10,4 +10,6 @@
 
 **Tests.** These failed before: `TestInABacklogNothingPassesWhatMayFundIt`, `TestAPeerIsSentTransactionsInTheOrderOfTheirArrival`, `TestNoPeerIsAskedForWhatWouldPassAnEarlierOffer` and `TestWhatIsAdmittedSideBySideIsSpreadInTheOrderOfItsArrival`. The tests of floods, heavy transactions and votes under overload pass unchanged.
 
+On real nodes, the review's two scripts no longer show the bug, and behind two sentries none of 600 spends passed its funds, on either kind of node.
+
 **Two tests asserted the deleted mechanisms.** `TestAPeerIsSentPaymentsBeforeBulkyTransactions` required the reordering that was the bug, and is gone. `TestInABacklogADepositDoesNotPassThePaymentThatFundsIt` required the funder to be brought forward. It still requires the order, and now that the deposit comes within a block of its funds.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"net/http"
-	"slices"
 
 	rpccore "github.com/cometbft/cometbft/rpc/core"
 	cmttypes "github.com/cometbft/cometbft/types"
@@ -20,10 +19,9 @@ import (
 
 // openFront is called once the backend and the index are open.
 func (f *follower) openFront(blocks *mempool.Blocks) (err error) {
-	events := f.SDK.IndexEvents
 	config := mempool.Config{
 		Backend: f.mempool.Backend, Blocks: blocks, Ledger: mempool.NewLedger(f.ClientCtx.TxConfig.TxDecoder(), f.ClientCtx.Codec, f.app.Store), Tip: f.tip,
-		Index: f.index, IndexesAll: f.Genesis.InitialHeight == 1 && (len(events) == 0 || slices.Contains(events, "tx.signature")),
+		Index: f.index, IndexesAll: f.Genesis.InitialHeight == 1,
 		AppTurn: f.mempool.AppTurn, OwnCheck: f.wired.HandlesCheckTx, OutwaitsPartition: f.parts.Parallel == nil,
 		Wait: cmp.Or(f.parts.ShareWait, rpc.LongestHold), CommitWait: f.Comet.RPC.TimeoutBroadcastTxCommit,
 		Dir: f.Data.Path(), Fast: f.parts.Parallel != nil, AnyOrder: f.mempool.TakesAnyOrder(), Log: f.Log,

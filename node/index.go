@@ -80,7 +80,7 @@ func (f *follower) dropStaleResults() error {
 func (f *follower) openIndex() (_ txindex.Index, err error) {
 	config := txindex.Config{
 		Chain:    txindex.Chain{Blocks: f.env.BlockStore, States: f.env.StateStore, Executed: func() int64 { return f.tip.Last().Height }},
-		Discards: f.results == nil, InitialHeight: f.Genesis.InitialHeight,
+		Discards: f.results == nil, InitialHeight: f.Genesis.InitialHeight, Keys: f.SDK.IndexEvents,
 	}
 	if config.DB, err = f.database(txindex.Name); err == nil && f.Data.Has(txindex.KVName+".db") {
 		config.KV, err = f.database(txindex.KVName)
@@ -111,6 +111,7 @@ type doubts struct{ f *follower }
 func (d doubts) Restored() bool                   { return d.f.front.Restored() }
 func (d doubts) ValidAt(key cmttypes.TxKey) int64 { return d.f.front.ValidAt(key) }
 
+func (d doubts) RanAt(key cmttypes.TxKey) int64 { return d.f.front.RanAt(key) }
 func (d doubts) Doubt(failed *abci.TxResult, first int64) error {
 	return d.f.front.Doubt(failed, first)
 }

@@ -199,7 +199,7 @@ func (b *broadcast) await(ctx context.Context) (*Answer, error) {
 // afterBlock is for a transaction that the block at a height has run.
 func (b *broadcast) afterBlock(ctx context.Context, height int64) (*Answer, error) {
 	if run := b.Blocks.runOf(b.key); run != nil || b.Mode != Commit {
-		return b.ranAnswer(ctx, b.Mode, height, run)
+		return b.ranAnswer(ctx, b.Request, height, run)
 	}
 	if b.Tip.Await(ctx, height) != nil {
 		return nil, errNoBlock

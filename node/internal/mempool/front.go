@@ -34,7 +34,7 @@ type Config struct {
 	AppTurn func() (done func())
 	// Index is nil if the node keeps none.
 	Index txindex.Index
-	// IndexesAll is false if the chain began from an export, or the operator has left signatures out of the index.
+	// IndexesAll is false if the chain began from an export.
 	IndexesAll bool
 	// OwnCheck is set if the application has a CheckTxHandler, which can keep a transaction and yet refuse it.
 	OwnCheck bool

@@ -25,6 +25,9 @@ func (f *Front) ValidAt(key cmttypes.TxKey) int64 {
 	return 0
 }
 
+// RanAt returns the height of a recent block that has run a transaction, or 0.
+func (f *Front) RanAt(key cmttypes.TxKey) int64 { return f.Blocks.ranAt(key) }
+
 // Doubt returns an error if a failure that changed nothing is not the last word on a transaction. Any proposer can have one out of
 // its turn, or repeat one that has run. A wallet that is told of such a failure signs again, and pays twice.
 func (f *Front) Doubt(failed *abci.TxResult, firstSearched int64) error {

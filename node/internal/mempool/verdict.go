@@ -20,6 +20,7 @@ import (
 
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/copies"
+	"example.org/changeover/node/internal/lazy"
 	"example.org/changeover/node/internal/txindex"
 )
 
@@ -27,8 +28,6 @@ const (
 	// verdictPatience is how long a refusal waits for the index to reach the last block, and for a turn to search it.
 	verdictPatience = 2 * time.Second
 	searchPatience  = 200 * time.Millisecond
-	// vouchingPatience is more than a block of a chain whose validators vouch only by the next.
-	vouchingPatience = 10 * time.Second
 	// signaturesSought is more than the SDK lets a transaction have by default.
 	signaturesSought = 16
 	// shortestSignature keeps a stranger from a search for nothing, which CometBFT takes for the start of many values.
@@ -55,7 +54,7 @@ func (f *Front) verdict(ctx context.Context, r Request, cause error) (*Answer, e
 		run, err := f.findRun(brief, r, t, fate, last.Height)
 		switch {
 		case run != nil:
-			return f.ranAnswer(ctx, r.Mode, run.Height, run)
+			return f.ranAnswer(ctx, r, run.Height, run)
 		case errors.Is(err, copies.ErrCopied):
 			return nil, err
 		case err != nil && fate.end != nil:
@@ -97,17 +96,17 @@ func (f *Front) isMalformed(tx cmttypes.Tx, refusal Refusal) bool {
 }
 
 // ranAnswer waits until the block is vouched for, since the client's next query is answered at that height.
-// Code 0 is true without that, and so waits only for a while. A result is not.
-func (f *Front) ranAnswer(ctx context.Context, mode Mode, height int64, run *abci.TxResult) (*Answer, error) {
+// Code 0 is true without that, and so comes once the call can wait no longer. A result is not.
+func (f *Front) ranAnswer(ctx context.Context, r Request, height int64, run *abci.TxResult) (*Answer, error) {
 	if f.Tip.Await(ctx, height) != nil {
 		return nil, errNoBlock
 	}
-	if mode != Commit && f.Tip.Vouched() < height {
+	if r.Seat != nil && f.Tip.Vouched() < height {
 		var cancel func()
-		ctx, cancel = context.WithDeadline(ctx, f.Tip.Last().Committed.Add(vouchingPatience))
+		ctx, cancel = lazy.Either(ctx, r.Seat)
 		defer cancel()
 	}
-	if f.Tip.AwaitVouched(ctx, height) != nil && mode == Commit {
+	if f.Tip.AwaitVouched(ctx, height) != nil && r.Mode == Commit {
 		return nil, errNoBlock
 	}
 	return &Answer{Run: run}, nil
@@ -148,7 +147,12 @@ func (f *Front) findRun(ctx context.Context, r Request, t terms, fate fate, heig
 		return nil, nil
 	case errors.Is(err, txindex.ErrFilling):
 		return nil, errNotYet
-	case len(t.claims) == 0 && err == nil && searched.First <= 1 && f.IndexesAll: // unordered, so nothing need have taken its place
+	case errors.Is(err, txindex.ErrNoIndex):
+		return nil, fmt.Errorf("%w: %w", errUnsearched, err)
+	case err != nil || searched.First > 1 || !f.IndexesAll:
+	case len(t.claims) == 0: // unordered, so nothing need have taken its place
+		return nil, nil
+	case f.Index.Names(sdk.EventTypeTx + "." + sdk.AttributeKeyAccountSequence): // what used the sequence left no event, as a copy that took effect would have
 		return nil, nil
 	}
 	return nil, errUnsearched

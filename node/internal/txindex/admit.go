@@ -73,7 +73,7 @@ func (f *Finder) admitInProcess(ctx context.Context, text string) (behind refusa
 		return behind, nil //nolint:nilerr // the search says what is wrong
 	}
 	hash, byHash, err := HashSought(q)
-	if err == nil && byHash && f.Index != nil && f.LookUp(ctx, hash).Ran() {
+	if err == nil && byHash && f.Index != nil && f.lookUpCommitted(ctx, hash).Ran() {
 		return behind, nil
 	}
 	p := PlanOf(q, cmttypes.TxHeightKey)

@@ -18,6 +18,8 @@ type Mempool interface {
 	Restored() bool
 	// ValidAt returns a height after which it found a transaction valid, so that no block up to there ran it; or 0.
 	ValidAt(cmttypes.TxKey) int64
+	// RanAt returns the height of a recent block that has run a transaction, or 0.
+	RanAt(cmttypes.TxKey) int64
 	// Doubt returns an error if a failure that changed nothing is not the last word on a transaction.
 	Doubt(failed *abci.TxResult, firstSearched int64) error
 }

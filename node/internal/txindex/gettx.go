@@ -19,7 +19,7 @@ func (f *Finder) MissingTx(ctx context.Context, request *txtypes.GetTxRequest) e
 	if len(hash) == 0 || 2*len(hash) != len(request.Hash) || f.Index == nil {
 		return nil // the SDK says what is wrong
 	}
-	switch result := f.lookUpVouched(ctx, hash); {
+	switch result := f.lookUpCommitted(ctx, hash); {
 	case result.Missing == nil:
 		return nil
 	case errors.Is(result.Missing, errNotFound):

@@ -38,6 +38,8 @@ type Config struct {
 	Keep int64
 	// Transient is set if what is indexed now need not outlast its blocks. Nothing else is ever pruned, since it may be the only copy.
 	Transient bool
+	// Keys are those of index-events. If there are none, every attribute is indexed.
+	Keys []string
 	// MostFound fails a search that finds more, unless it is 0.
 	MostFound int
 }

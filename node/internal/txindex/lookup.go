@@ -28,6 +28,8 @@ type Lookup struct {
 	Certain bool
 	// Unindexed is set if it may have left the mempool for a block that cannot be searched yet.
 	Unindexed bool
+	// committedAt is the height of such a block, if one is known to have run it.
+	committedAt int64
 }
 
 // Pending reports whether the node will know better soon.
@@ -41,9 +43,9 @@ func (l Lookup) Ran() bool { return l.Found != nil && !ChangedNothing(l.Found) }
 // LookUp waits for no block. It is for a node that keeps an index.
 func (f *Finder) LookUp(ctx context.Context, hash []byte) Lookup {
 	// These come first, or they could be of a later moment than the search.
-	var absentUpTo int64
+	var absentUpTo, ranAt int64
 	if len(hash) == cmttypes.TxKeySize {
-		absentUpTo = f.Mempool.ValidAt(cmttypes.TxKey(hash))
+		absentUpTo, ranAt = f.Mempool.ValidAt(cmttypes.TxKey(hash)), f.Mempool.RanAt(cmttypes.TxKey(hash))
 	}
 	now := f.Tip.Now()
 	_, behind := now.Latest()
@@ -55,12 +57,18 @@ func (f *Finder) LookUp(ctx context.Context, hash []byte) Lookup {
 	indexed, vouched := searched.Last, f.Tip.Vouched()
 	searched = Span{max(searched.First, f.InitialHeight), min(indexed, vouched)}
 	unvouched := found != nil && found.Height > vouched
+	if unvouched && !ChangedNothing(found) {
+		ranAt = found.Height
+	}
+	if ranAt > searched.Last && (found == nil || unvouched || ChangedNothing(found)) { // its sender may have had code 0
+		return Lookup{Missing: fmt.Errorf("%w: tx (%X) is in block %d, which this node does not serve yet", tip.ErrCatchingUp, hash, ranAt), Unindexed: true, committedAt: ranAt}
+	}
 	if found != nil && !unvouched && ChangedNothing(found) {
 		if doubt := f.Mempool.Doubt(found, searched.First); doubt != nil {
 			return Lookup{Missing: doubt}
 		}
 	}
-	result := Lookup{Certain: behind == nil && err == nil && (searched.First <= absentUpTo+1 || unvouched && !ChangedNothing(found))}
+	result := Lookup{Certain: behind == nil && err == nil && searched.First <= absentUpTo+1}
 	switch {
 	case found != nil && !unvouched:
 		result.Found = found
@@ -92,6 +100,22 @@ func (f *Finder) lookUpVouched(ctx context.Context, hash []byte) Lookup {
 	}
 	if err := f.awaitHeight(ctx, f.indexed, told); err != nil {
 		return Lookup{Missing: fmt.Errorf("tx (%X) is unknown here: %w", hash, err), Unindexed: true}
+	}
+	return f.LookUp(ctx, hash)
+}
+
+// lookUpCommitted also waits for a block that has run the transaction to be vouched for, if the call may wait. Its caller must hold none of the application's locks.
+func (f *Finder) lookUpCommitted(ctx context.Context, hash []byte) Lookup {
+	result := f.lookUpVouched(ctx, hash)
+	if result.committedAt == 0 {
+		return result
+	}
+	seat, leave := fair.TakeSeat(ctx)
+	defer leave()
+	waiting, cancel := lazy.Either(ctx, seat)
+	defer cancel()
+	if f.awaitHeight(waiting, f.searchable, result.committedAt) != nil {
+		return result
 	}
 	return f.LookUp(ctx, hash)
 }

@@ -2,6 +2,7 @@ package txindex
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -34,16 +35,18 @@ func beside(t *testing.T, h *history) func(text string) int {
 		q := query.MustCompile(strings.ReplaceAll(text, "HEIGHT", cmttypes.TxHeightKey))
 		want, err := stock.txs.Search(t.Context(), q)
 		require.NoError(t, err)
-		got, err := x.allTxs(t.Context(), q)
+		txs, err := x.Txs(t.Context(), PlanOf(q, cmttypes.TxHeightKey), Paging{Size: math.MaxInt}) // some attributes are not indexed, so it is not whole
 		require.NoError(t, err)
+		got := txs.Page
 		require.Equal(t, len(want), len(got), q.String())
 		require.ElementsMatch(t, want, got, q.String())
 
 		q = query.MustCompile(strings.ReplaceAll(text, "HEIGHT", cmttypes.BlockHeightKey))
 		wantHeights, err := stock.events.Search(t.Context(), q)
 		require.NoError(t, err)
-		heights, err := x.allBlocks(t.Context(), q)
+		blocks, err := x.Blocks(t.Context(), PlanOf(q, cmttypes.BlockHeightKey), Paging{Size: math.MaxInt})
 		require.NoError(t, err)
+		heights := blocks.Page
 		require.Equal(t, fmt.Sprint(wantHeights), fmt.Sprint(heights), q.String())
 		return len(got) + len(heights)
 	}

@@ -27,6 +27,9 @@ func tagTerm(tag []byte, ofBlock bool) term {
 	return term(xxhash.Sum64(tag)) & termMask
 }
 
+// omittedTerm marks a page with an attribute that the application was told not to index.
+func omittedTerm(tag term) term { return valueTerm(tag, []byte("\xffomitted")) }
+
 func valueTerm(tag term, value []byte) term {
 	return (tag ^ term(bits.RotateLeft64(xxhash.Sum64(value), 1))) & termMask
 }
@@ -94,11 +97,12 @@ func (p *poster) postEvent(event results.Event) {
 	p.tag = append(append(p.tag[:0], event.Type()...), '.')
 	stem := len(p.tag)
 	for a := range event.Attributes() {
-		if !a.Index {
-			continue
-		}
 		p.tag = append(p.tag[:stem], a.Key...)
 		tag := tagTerm(p.tag, p.at.page == 0)
+		if !a.Index {
+			p.note(omittedTerm(tag))
+			continue
+		}
 		p.note(tag)
 		for depth, end := 0, -1; depth < deepest && end < len(a.Value); depth++ {
 			end = nextPart(a.Value, end)

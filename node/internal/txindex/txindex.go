@@ -56,7 +56,10 @@ type Index interface {
 	// Blocks does so for the heights of the blocks whose own events match.
 	Blocks(context.Context, Plan, Paging) (Found[int64], error)
 	// Lacks returns [ErrFilling] or a [PartialError] if a search reaches a block below First that the index does not have.
+	// It returns an [ErrNoIndex] if the search is by a key that was left out.
 	Lacks(Plan) error
+	// Names reports whether any transaction that it has is indexed by a key.
+	Names(tag string) bool
 	// Run indexes what is missing, until ctx ends.
 	Run(ctx context.Context, report func(error))
 }

@@ -33,6 +33,9 @@ func (e PartialError) Error() string {
 
 // Lacks implements [Index].
 func (x *Log) Lacks(p Plan) error {
+	if err := x.lacksKeys(p); err != nil {
+		return err
+	}
 	v, base := x.view(), x.config.Blocks.Base()
 	first := max(v.whole.First, x.config.InitialHeight)
 	switch lacked := p.within.within(Span{1, first - 1}); {
