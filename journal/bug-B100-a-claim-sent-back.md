@@ -16,6 +16,6 @@
 
 **The same mistake elsewhere.** [The survey of every field](who-signs-each-field.md) found that a process could also take its own earlier *calls* for a rival's. A validator that was cleared in a long stall, and then fell into doubt at the same height, was held back for 3 s by each call that a peer replayed. It now knows all its calls at that height, by their time and what they say. The time alone would not do: two processes with one key date their next calls alike after `resume`.
 
-**Tests.** `TestAProposalThatStandsForSomethingElseIsNoSignOfARival` and `TestANodeDoesNotTakeItsOwnCallsForARivals` failed before.
+**Tests.** `TestAProposalThatStandsForSomethingElseIsNoSignOfARival` and `TestANodeDoesNotTakeItsOwnCallsForARivals` failed before. The review's script and its control no longer show it.
 
 **Cost.** Sixteen bytes for each second of a stall. No message has changed.

@@ -16,6 +16,6 @@ The review suggested letting an unmarked copy replace a marked one. That keeps a
 - A warrant's round could be written in two ways under one signature. A node that took its warrant back from a peer would not have known the second for a grant. Both now decode alike.
 - While a node held the last block, it kept each next validator's first precommit at the height after, and dropped later copies. The vote's signature does not cover its extension, so a spoiled copy could take the true one's place. A false extension is now refused, and a copy with none has a place of its own.
 
-**Tests.** These failed before: `TestNoFieldThatAStrangerAddsToACallKeepsItFromCounting`, the last check of `TestADialledStrangerWithoutAGuardDoesNotPutAnEndToTheRollCall`, `TestAWarrantHasOneFormWhoeverPassesItOn` and `TestASpoiledCopyDoesNotTakeThePlaceOfANextValidatorsPrecommit`. The last three were found by reading, and not shown on real nodes.
+**Tests.** These failed before: `TestNoFieldThatAStrangerAddsToACallKeepsItFromCounting`, the last check of `TestADialledStrangerWithoutAGuardDoesNotPutAnEndToTheRollCall`, `TestAWarrantHasOneFormWhoeverPassesItOn` and `TestASpoiledCopyDoesNotTakeThePlaceOfANextValidatorsPrecommit`. The last three were found by reading, and not shown on real nodes. In three runs of the review's script, blocks came after 6, 6 and 5 s, and after 6 s in its control.
 
 **Cost.** None that was found. A node of 0.4.0 may still send the field, which is passed over.

@@ -15,6 +15,6 @@
 
 To write before each vote is relayed was weighed. It would put a sync on the path of every hop at the handoff, to close a window that the consensus log leaves open anyway.
 
-**Tests.** These failed before: `TestAHeldQuorumOutlivesARestart`, on real CometBFT nodes that stop and start, `TestAQuorumIsOnDiskBeforeItsBlockComes`, `TestAStopSavesAVoteThatHasOnlyJustBeenHeld` and `TestAVoteThatIsHeldShortOfAQuorumIsInTheCopy`.
+**Tests.** These failed before: `TestAHeldQuorumOutlivesARestart`, on real CometBFT nodes that stop and start, `TestAQuorumIsOnDiskBeforeItsBlockComes`, `TestAStopSavesAVoteThatHasOnlyJustBeenHeld` and `TestAVoteThatIsHeldShortOfAQuorumIsInTheCopy`. The review's script and its control no longer show it.
 
 **Cost.** Each node writes the held block once, beside the hold and not in its way. The file's format is the same.

@@ -10,6 +10,6 @@
 
 To add every backward step to the lead was the first idea. A fast clock that is set right would then leave the node refusing, until a restart if it has no synchronised clock and no path to the validators. `TestANodeAnswersAtOnceWhenItsFastClockIsSetRight` holds that case.
 
-**Test.** `TestOldBlocksAreNotRecentThoughTheClockWasSetBackDuringTheCut` failed before.
+**Test.** `TestOldBlocksAreNotRecentThoughTheClockWasSetBackDuringTheCut` failed before. The review's script no longer shows it.
 
 **Cost.** After a backward step of seconds, the node refuses queries of the latest state until its next block.

@@ -8,6 +8,6 @@
 
 **Fix.** A node that has blocks hides that time from CometBFT while it starts, and logs that its clock is wrong. One that has none waits in CometBFT's place, rereads the clock each second, and heeds a stop. A stock node still sleeps.
 
-**Tests.** `TestANodeThatHasBlocksDoesNotWaitForTheGenesisTime` and `TestANodeThatWaitsForTheGenesisTimeStopsCleanly` failed before.
+**Tests.** `TestANodeThatHasBlocksDoesNotWaitForTheGenesisTime` and `TestANodeThatWaitsForTheGenesisTimeStopsCleanly` failed before. The review's script no longer shows it.
 
 **Cost.** None.

@@ -10,6 +10,6 @@
 
 To move the start back by the size of the step was weighed. A right clock that is wrongly set back would then let a node that has run for days take recorded calls for new ones. The present rule risks that only as far as a start with that clock does.
 
-**Test.** `TestAValidatorSignsInAStallOnceItsClockHasBeenSetRight` failed before.
+**Test.** `TestAValidatorSignsInAStallOnceItsClockHasBeenSetRight` failed before. In the review's script, with a restart two hours ahead, blocks now come 4 s after the quorum is back.
 
 **Cost.** None.

@@ -12,6 +12,6 @@ To ignore the setting, and index everything, would make new blocks searchable at
 
 **What is left.** If an operator cleared the setting before this version, the blocks that were indexed under it have no such note. Deleting `data/index.db` makes them anew, where the node still has their results.
 
-**Tests.** `TestASearchByAKeyThatWasNotIndexedFailsAndSaysSo` failed before. The comparison with CometBFT's index has attributes that are not indexed, so it now calls the index's search directly, with the same queries and assertions.
+**Tests.** `TestASearchByAKeyThatWasNotIndexedFailsAndSaysSo` failed before. The comparison with CometBFT's index has attributes that are not indexed, so it now calls the index's search directly, with the same queries and assertions. So does `TestASearchMissesNothingWhenItsRunsAreMergedUnderIt`, whose merge would otherwise come during the new check, and not during the search.
 
 **Cost.** A search reads one more bucket of postings for each key. With `index-events`, each page has one more posting for each key that is left out.

@@ -1,6 +1,6 @@
 # What may go out of its turn
 
-**The problem.** For the third time ([V112](bug-V112-a-predecessor-overtakes-its-funding.md), [V172](bug-V172-a-batch-runs-before-its-funding.md), [B103](bug-B103-a-spend-passes-its-funds.md)), a spend ran before the transfer that funded it, and lost its fee. The pool reorders on purpose, so that a flood holds up only itself and votes get through an overload. Each earlier fix found the funders of one kind of transaction on one path. 0.4.0 searched all waiting bytes for a proposer's address, and two of its four paths into a block did not ask.
+**The problem.** For the third time ([V112](bug-V112-a-predecessor-overtakes-its-funding.md), [V172](bug-V172-a-batch-spends-before-its-funding.md), [B103](bug-B103-a-spend-passes-its-funds.md)), a spend ran before the transfer that funded it, and lost its fee. The pool reorders on purpose, so that a flood holds up only itself and votes get through an overload. Each earlier fix found the funders of one kind of transaction on one path. 0.4.0 searched all waiting bytes for a proposer's address, and two of its four paths into a block did not ask.
 
 ## Filling a block
 

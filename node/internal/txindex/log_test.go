@@ -235,9 +235,10 @@ func TestASearchMissesNothingWhenItsRunsAreMergedUnderIt(t *testing.T) {
 	h, db := newHistory(0), &eagerDB{DB: dbm.NewMemDB()}
 	x := h.grow(t, h.open(t, db, 0), 7)
 	db.meanwhile = func() { h.grow(t, x, 40) }
-	found, err := x.allTxs(t.Context(), query.MustCompile("send_packet.channel='a'"))
+	found, err := x.Txs(t.Context(), PlanOf(query.MustCompile("send_packet.channel='a'"), cmttypes.TxHeightKey), Paging{})
 	require.NoError(t, err)
-	require.Equal(t, 12, len(found))
+	require.Nil(t, db.meanwhile)
+	require.Equal(t, 12, found.Total)
 }
 
 func TestABlockThatIsRolledBackLeavesNothingToBeFound(t *testing.T) {
