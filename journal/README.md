@@ -399,6 +399,13 @@ The bugs that are open are in [the README](../README.md#known-issues), each with
 - [M130. A backdated edit could claim a newcomer's listing](bug-M130-a-backdated-edit.md)
 - [V207. A standard node's query waited for a turn while it held the application's lock](bug-V207-a-query-gave-way-under-the-lock.md)
 
+### Since 0.4.0
+
+- [Evidence, when the new validators have no history](evidence-without-history.md)
+- [What may go out of its turn](out-of-turn.md)
+- [What a restart carries over](what-a-restart-carries-over.md)
+- [Who signs each field](who-signs-each-field.md)
+
 ## Bugs
 
 Each of these tells how a bug showed, its cause, its fix, and what that cost. [The README](../README.md#known-issues) lists those that are still open.
@@ -1161,3 +1168,47 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V174. The receipt of an Ethereum payment that waits timed out (open in part)](bug-V174-a-waiting-payments-receipt.md)
 - [V175. A replaced Ethereum payment came back from the gateway that first took it](bug-V175-a-replaced-payment-from-another-gateway.md)
 - [V176. `eth_feeHistory` was null for a block whose results the node lacks](bug-V176-fee-history-is-null.md)
+- [B20. Evidence that was sent again stayed pending, and stalled or split the chain](bug-B20-evidence-committed-twice.md)
+- [B21. One double-sign gave any number of pieces of evidence](bug-B21-a-heap-of-variants.md)
+- [B22. Old evidence at the handoff stopped every new validator](bug-B22-old-evidence-at-the-handoff.md)
+- [B23. After a handoff to stock nodes, an old validator could not be punished](bug-B23-old-validators-beyond-punishment.md)
+- [B25. A state-synced stock node cannot bear evidence from before its snapshot](bug-B25-stock-nodes-without-the-header.md)
+- [B40. Stock nodes on a list never came back from the upgrade to SDK 0.54](bug-B40-equal-powers-and-sdk-054.md)
+- [B41. A gas estimate during state sync stopped a stock joiner](bug-B41-a-gas-estimate-during-state-sync.md)
+- [B42. Our tools told a validator to leave while the chain needed it](bug-B42-told-to-leave-while-needed.md)
+- [B43. `query-gas-limit` silenced a stock node's sender](bug-B43-query-gas-limit-silenced-the-sender.md)
+- [B44. A stock node's key that could not sign was counted as ready](bug-B44-a-key-that-cannot-sign-was-counted.md)
+- [B45. With `mempool.type = "app"`, stock validators were never ready](bug-B45-heartbeats-and-an-applications-mempool.md)
+- [B46. A mempool that had filled before the plan kept no room for heartbeats](bug-B46-a-mempool-that-filled-before-the-plan.md)
+- [B47. A stock validator that kept its key off the disk sent no heartbeat](bug-B47-a-key-off-the-disk.md)
+- [B48. A `noise://` signer got no heartbeats (U22)](bug-B48-a-signer-that-dials-by-noise.md)
+- [B49. A stock node's log and the doctor named the wrong cause, or none](bug-B49-the-wrong-cause.md)
+- [B60. `--add`, `--drop` and `--power` failed unless addresses began with `cosmos`](bug-B60-the-tool-assumed-the-prefix-cosmos.md)
+- [B61. `recover` said that the old chain could not resume, and it did](bug-B61-recover-overlooked-the-incoming-set.md)
+- [B62. `recover` took an export whose coins a counterparty had paid out](bug-B62-recover-passed-over-links.md)
+- [B63. A recovery stranded the packets in flight, and lost the upgrade and the vote extensions](bug-B63-a-recovery-stranded-packets-and-lost-settings.md)
+- [B64. One fee allowance, or one coin, defeated `recover`](bug-B64-an-allowance-or-a-coin-defeated-recover.md)
+- [B65. A node that crashed in a restarted chain's first block never started again](bug-B65-a-crash-in-a-restarted-chains-first-block.md)
+- [B66. With `db_dir`, a survivor panicked at every start of the restarted chain](bug-B66-a-reset-left-the-former-chains-wal.md)
+- [B67. After a recovery, a member's requests were signed for the former chain id](bug-B67-requests-were-signed-for-the-former-id.md)
+- [B68. A recovery under a provider paid nobody](bug-B68-a-recovery-under-a-provider-paid-nobody.md)
+- [B69. `--keep` could not name a validator whose name has a space](bug-B69-keep-split-names.md)
+- [B70. A remote signer with one sign state refuses a restarted chain's first block (U50)](bug-B70-a-remote-signer-at-a-restart.md)
+- [B80. Waiting broadcasts shut the RPC and REST](bug-B80-waiting-broadcasts-shut-the-listeners.md)
+- [B81. Idle connections took every open file](bug-B81-idle-connections-took-every-file.md)
+- [B82. One client's lookups took all memory, and one REST client broke REST for all](bug-B82-lookups-took-all-memory.md)
+- [B83. Subscriptions held up blocks, and one block took gigabytes](bug-B83-subscriptions-held-up-blocks.md)
+- [B84. Ethereum sends that waited took all the CPU](bug-B84-waiting-ethereum-sends.md)
+- [B100. A stranger sent a validator's own claim back, and the chain did not restart](bug-B100-a-claim-sent-back.md)
+- [B101. A stranger marked validators' calls as lapsed, and no quorum was heard](bug-B101-calls-marked-as-lapsed.md)
+- [B102. A clean restart forgot the held quorum for the last block](bug-B102-a-held-quorum-on-no-disk.md)
+- [B103. A spend passed the transfer that funded it, and lost its fee](bug-B103-a-spend-passes-its-funds.md)
+- [B104. A clock that was set back during a cut made an old state pass for the latest](bug-B104-a-clock-set-back-in-a-cut.md)
+- [B105. A node that started with a reset clock slept for good](bug-B105-asleep-until-genesis.md)
+- [B106. A clock that was fast for five seconds stalled the chain long afterwards](bug-B106-a-start-in-the-future.md)
+- [B107. Just after code 0, a lookup said "not found"](bug-B107-not-found-after-code-0.md)
+- [B108. Nodes with every block said "may have been saved" of bytes that never ran](bug-B108-may-have-been-saved.md)
+- [B109. A search by a key that was not indexed found nothing](bug-B109-a-key-that-is-not-indexed.md)
+- [B120. A failure's log was lost, and an interrupted run left its nodes behind](bug-B120-failures-at-the-end-of-ci.md)
+- [B140. The view passed on broadcasts that it had not read](bug-B140-the-view-lost-coins.md)
+- [B141. The view's JSON was not a node's](bug-B141-the-views-json-lacked-fields.md)
