@@ -73,3 +73,6 @@ func (r Rules) HeldUntil(next Set, absentees Absentees) (until time.Time) {
 	}
 	return until
 }
+
+// HeldOnAndOn reports whether a hold has lasted too long, whoever it waits for. New keys cost nothing, and each has a clock of its own.
+func (r Rules) HeldOnAndOn(held time.Duration) bool { return held/3 >= r.MaxHold }

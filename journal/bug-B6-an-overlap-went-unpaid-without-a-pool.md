@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestAModulesValidatorsArePaidForAnOverlap`. A chain with no pool takes the same path, and has no test of its own.
+**Tests.** `TestAModulesValidatorsArePaidForAnOverlap`. A chain with no pool takes the same path, and has no test of its own. `TestAnOverlapIsPaidAfterAModuleThatNamesNoPayees` is marked as expected to fail.

@@ -48,6 +48,14 @@ func (c *Choices) inPower() types.Plan {
 	return changeover.Plan
 }
 
+// endsOverlap is empty unless a plan would. One with an overlap of its own takes the seats over.
+func (c *Choices) endsOverlap(plan types.Plan) string {
+	if inPower, _ := c.standing.History.InPowerAt(math.MaxInt64); inPower.Overlap.Running() && plan.Rules.Handoff().Overlap == 0 {
+		return "Its handoff ends the overlap that is running."
+	}
+	return ""
+}
+
 // decodable are terms that this tool knows.
 type decodable interface {
 	types.Terms

@@ -125,7 +125,7 @@ func Plan(ctx context.Context, network gather.Network, c Choices) ([]byte, error
 	summary := []string{whatChanges(c.changes), c.Summary, membersSummary}
 	if !byMember {
 		yield := overview.YieldChange(gather.PlanOf(c.inPower()), gather.PlanOf(msg.Plan))
-		summary = []string{summary[0], summarise(network.Chain.ID(), c, plan), "This proposal fails if another plan takes effect first.", governs, yield, c.Caveat}
+		summary = []string{summary[0], summarise(network.Chain.ID(), c, plan), "This proposal fails if another plan takes effect first.", governs, yield, c.endsOverlap(plan), c.Caveat}
 	}
 	summary = slices.DeleteFunc(append(summary, effects(msg)...), func(sentence string) bool { return sentence == "" })
 	return write(ctx, network, cmp.Or(c.Title, title), strings.Join(summary, " "), msg, c.Foreign)

@@ -7,10 +7,12 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+	distrtypes "github.com/cosmos/cosmos-sdk/x/distribution/types"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/larkspur"
+	"example.org/changeover/internal/testing/knownbug"
 	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
 	"example.org/changeover/x/changeover/wiring"
@@ -61,25 +63,54 @@ func TestAnOverlapGetsItsShareOfFeesAndInflationOnceWhateverTheSource(t *testing
 	}
 }
 
-func TestAModulesValidatorsArePaidForAnOverlap(t *testing.T) {
+// overlapAfterAModule hands over from a module that has these identities.
+func overlapAfterAModule(t *testing.T, who types.Identities) *chain {
 	c := newChain(t, oldSet)
 	require.NoError(t, c.restartWith(func(cfg *wiring.Config) {
 		cfg.Sources = []wiring.Extension{&wiring.ModuleSource{
 			Name: "bank", LeavesFees: true,
-			Current:   func(sdk.Context) ([]abci.ValidatorUpdate, error) { return listedSet.updates(), nil },
-			Liability: func(sdk.Context) (time.Duration, error) { return time.Hour, nil },
-			Identities: func(sdk.Context) (types.Identities, error) {
-				who := types.Identities{}
-				for name := range listedSet {
-					who[types.AddressOf(consAddress(name))] = types.Identity{Payee: account(name).String()}
-				}
-				return who, nil
-			},
+			Current:    func(sdk.Context) ([]abci.ValidatorUpdate, error) { return listedSet.updates(), nil },
+			Liability:  func(sdk.Context) (time.Duration, error) { return time.Hour, nil },
+			Identities: func(sdk.Context) (types.Identities, error) { return who, nil },
 		}}
 	}))
 	c.handOver(&types.ModuleTerms{Module: "bank"}, listedSet)
 	c.overlapWith(listOf(newSet), newSet)
+	return c
+}
+
+func TestAModulesValidatorsArePaidForAnOverlap(t *testing.T) {
+	who := types.Identities{}
+	for name := range listedSet {
+		who[types.AddressOf(consAddress(name))] = types.Identity{Payee: account(name).String()}
+	}
+	c := overlapAfterAModule(t, who)
 	c.requireOverlapPay(func() int64 { return c.balances(listedSet) })
+}
+
+func TestAnOverlapIsPaidAfterAModuleThatNamesNoPayees(t *testing.T) {
+	if knownbug.Open(t, "B6", "the stakers got the seats' share") {
+		return
+	}
+	c := overlapAfterAModule(t, nil)
+	distributed := func() int64 { return c.heldBy(distrtypes.ModuleName, larkspur.Denom) }
+	before, supply := distributed(), c.supply()
+	c.block()
+	require.Less(t, distributed()-before, c.supply()-supply, "the stakers got the seats' share")
+}
+
+func TestAStrangersStakeUnderAnOldSeatsKeyLeavesItsPayAlone(t *testing.T) {
+	if knownbug.Open(t, "B15", "its owner is no longer paid") {
+		return
+	}
+	c := onAList(t, listedSet)
+	c.overlapWith(&types.StakingTerms{}, oldSet)
+	c.register("stranger", "listed1")
+	c.do(stakingtypes.NewMsgDelegate(account("user").String(), operator("stranger").String(), stake(1)))
+	c.blocks(5)
+	before := c.balance(account("listed1"))
+	c.blocks(2 * len(listedSet))
+	require.Greater(t, c.balance(account("listed1")), before, "its owner is no longer paid")
 }
 
 func TestAFormerProvidersSeatsTakeNothingOfACoinThatItIsNotPaidIn(t *testing.T) {

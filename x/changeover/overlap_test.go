@@ -313,3 +313,10 @@ func TestARenameTakesTheGasOfItsSimulationInAnOverlap(t *testing.T) {
 	}
 	require.Equal(t, gasWith(nil), gasWith(c.votes(c.height)))
 }
+
+func TestOldValidatorsMayLeaveASetThatHasNoRoomForAnOverlap(t *testing.T) {
+	vast := powers{"new1": 1 << 57}
+	c := overlapping(t, vast)
+	c.requireActive(vast)
+	require.True(t, c.validatorStatus("old1").MayLeave)
+}

@@ -380,3 +380,27 @@ func TestSignersUnderStakingHaveTheirDetails(t *testing.T) {
 	c.block()
 	require.Equal(t, types.Details{Identity: "id", Website: "site", SecurityContact: "mail", Details: "words"}, c.signer("old1").Details)
 }
+
+func TestAListOfOnlyResignedKeysIsRefused(t *testing.T) {
+	c := onAList(t, listedSet)
+	c.do(c.resignation("listed1"))
+	c.blocks(3)
+	require.ErrorContains(t, c.try(plan(t, listOf(powers{"listed1": 1}), types.Rules{})), "has resigned")
+}
+
+func TestWhatIsOwedGoesToANewPayeeThoughTheSharesChangeAtOnce(t *testing.T) {
+	set := longList(3 * payroll.PaidPerBlock)
+	c := onAList(t, set)
+	c.blocks(3)
+	c.do(c.resignation("listed0"))
+	for c.sets[c.height].HasAddress(consAddress("listed0")) { // the next block then has the first commit without it
+		c.block()
+	}
+	before := c.balances(set)
+	for name := range set.without("listed0") {
+		c.do(c.newPayee(name, name, "cold "+name))
+	}
+	left := c.balance(account("listed0"))
+	c.block()
+	require.Equal(t, before-left, c.balances(set)-c.balance(account("listed0")))
+}

@@ -1,6 +1,7 @@
 package changeover_test
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -183,4 +184,30 @@ func TestAChainThatCannotFollowItsProviderRaisesTheAlarm(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOneKeyOfAnotherTypeDoesNotFreezeAProvidersSet(t *testing.T) {
+	h := switched(t, newSet)
+	h.deliver(h.packet(h.record().Record.ChannelId, append(powers{"new4": 0}.updates(), foreignKey(1))))
+	h.blocks(2)
+	h.requireActive(newSet.without("new4"))
+}
+
+func TestNewKeysDoNotPutTheAlarmOffForEver(t *testing.T) {
+	const maxHold = 10
+	h := awaitingReadiness(t, newSet, types.Rules{MaxHold: maxHold * time.Second})
+	h.startBeating(newSet)
+	h.until(types.PhaseSwitched)
+	h.blocks(2)
+	key := "new1"
+	for i := range 6 {
+		require.Empty(t, h.status().Alarm)
+		next := fmt.Sprint("ghost", i)
+		h.update(powers{key: 0, next: 40})
+		key = next
+		h.blocks(maxHold / 2)
+	}
+	h.block()
+	require.Contains(t, h.status().Alarm, "three times max_hold")
+	h.requireActive(newSet)
 }

@@ -15,6 +15,7 @@ import (
 	slashingtypes "github.com/cosmos/cosmos-sdk/x/slashing/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/x/changeover/internal/uptime"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -321,4 +322,35 @@ func TestSigningInfosAreRebuiltFromTheRecordsOfVersion3(t *testing.T) {
 			require.Zero(t, c.askSigningInfo("listed1").MissedBlocksCounter, "they have left the window")
 		})
 	}
+}
+
+func TestALongWindowsMissesAreTakenOverPageByPage(t *testing.T) {
+	const window = 100_000
+	c, key := newChain(t, oldSet), consAddress("gone")
+	slashing, places := c.app.SlashingKeeper, []int64{window - 1}
+	for place := int64(3 * types.PageHeights); place < 5*types.PageHeights; place += 1 + place/types.PageHeights%2 {
+		places = append(places, place)
+	}
+	params := must(slashing.GetParams(c.state()))
+	params.SignedBlocksWindow = window
+	require.NoError(t, slashing.SetParams(c.state(), params))
+	require.NoError(t, slashing.SetMissedBlockBitmapValue(c.state(), key, 0, false)) // a chunk with no miss
+	for _, place := range places {
+		require.NoError(t, slashing.SetMissedBlockBitmapValue(c.state(), key, place, true))
+	}
+	require.NoError(t, slashing.SetValidatorSigningInfo(c.state(), key, slashingtypes.NewValidatorSigningInfo(key, 0, 2*window, c.now, false, int64(len(places)))))
+
+	counter, ctx := uptime.NewCounter(c.app.Codec, c.app.Store(types.StoreKey), slashing), c.state()
+	require.NoError(t, counter.Adopt(ctx, types.AddressOf(key)))
+	require.Less(t, ctx.GasMeter().GasConsumed(), uint64(500_000))
+	var adopted []int64
+	for _, page := range must(counter.Export(ctx)).Bitmaps {
+		for place := range int64(types.PageHeights) {
+			if page.Bits[place/8]>>(place%8)&1 == 1 {
+				adopted = append(adopted, page.Number*types.PageHeights+place)
+			}
+		}
+	}
+	slices.Sort(places)
+	require.Equal(t, places, adopted)
 }

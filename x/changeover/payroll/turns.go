@@ -2,6 +2,7 @@ package payroll
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
@@ -31,7 +32,7 @@ func (p *Payroll) accrue(ctx sdk.Context, pot sdk.Coins, roll types.Roll, absent
 	}
 	continues := sameShares(was, roll) && len(accrual.Pot) <= maxDenoms
 	if !continues {
-		if err := p.Settle(ctx); err != nil {
+		if err := p.settle(ctx, withPayeesOf(roll, was), accrual); err != nil {
 			return false, err
 		}
 		accrual = types.Accrual{}
@@ -82,8 +83,28 @@ func (p *Payroll) payTurn(ctx sdk.Context, earner types.Earner, roll types.Roll,
 // Settle pays all that is owed, and puts what is left over with the fees. The module calls it when a source has left power.
 func (p *Payroll) Settle(ctx sdk.Context) error {
 	roll, accrual, err := p.accrued(ctx)
-	if err != nil || len(roll.Earners) == 0 {
+	if err != nil {
 		return err
+	}
+	return p.settle(ctx, roll, accrual)
+}
+
+// withPayeesOf gives an earlier roll the payees that its earners have now.
+func withPayeesOf(now, was types.Roll) types.Roll {
+	payees := make(map[string]string, len(now.Earners))
+	for _, earner := range now.Earners {
+		payees[string(earner.Address)] = earner.Payee
+	}
+	was.Earners = slices.Clone(was.Earners)
+	for i, earner := range was.Earners {
+		was.Earners[i].Payee = cmp.Or(payees[string(earner.Address)], earner.Payee)
+	}
+	return was
+}
+
+func (p *Payroll) settle(ctx sdk.Context, roll types.Roll, accrual types.Accrual) (err error) {
+	if len(roll.Earners) == 0 {
+		return nil
 	}
 	for _, earner := range roll.Earners {
 		err = errors.Join(err, p.payTurn(ctx, earner, roll, &accrual), p.update(ctx, earner, func(e *types.Earnings) { e.Settled = nil }))

@@ -21,6 +21,7 @@ var (
 	errNewSetNotRunning = errors.New("the new set has not been seen to sign yet")
 	errNoLiveQuorum     = errors.New("no more than two-thirds of its voting power is known to be online")
 	errHeldTooLong      = errors.New("an update has been held for longer than max_hold, since it would stall the chain")
+	errHeldOnAndOn      = errors.New("updates have been held for three times max_hold, each time for other keys, since they would stall the chain")
 	errOtherSet         = types.ErrUnusableSet.Wrap("CometBFT has another set than x/changeover gave it, so any update could halt the chain: " +
 		"the application must return staking's recorded powers, or its incumbent's Current, before it adopts the module, and only the module's updates after")
 )
@@ -147,6 +148,9 @@ func (s situation) reasonToHold(wanted handoff.Set, view handoff.View, signed ha
 	case len(absentees) == 0:
 		return nil, nil
 	case rules.HeldUntil(wanted, absentees).After(view.Now.Time):
+		if since := s.activeSet.HeldSince; since != nil && rules.HeldOnAndOn(view.Now.Time.Sub(*since)) {
+			return absentees, errHeldOnAndOn
+		}
 		return absentees, errNoLiveQuorum
 	}
 	largest := slices.MaxFunc(wanted.Without(s.live(view, signed)), func(a, b handoff.Member) int { return cmp.Compare(a.Power, b.Power) })

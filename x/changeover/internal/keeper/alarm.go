@@ -18,7 +18,7 @@ func soundAlarm(ctx sdk.Context, d decision, was string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if reason == "" && errorsmod.IsOf(d.held, types.ErrUnusableSet, types.ErrNoSetYet, errHeldTooLong) {
+	if reason == "" && errorsmod.IsOf(d.held, types.ErrUnusableSet, types.ErrNoSetYet, errHeldTooLong, errHeldOnAndOn) {
 		reason = d.held.Error()
 	}
 	if reason != "" && (reason != was || ctx.BlockHeight()%alarmInterval == 0) {

@@ -99,6 +99,12 @@ func (k *Keeper) unseatedFrom(ctx sdk.Context, overlap *types.Overlap) (handoff.
 	return unseated, errors.Join(convictedErr, resignedErr, err)
 }
 
+// hasRoom is false for a set too large to be scaled, beside which an overlap seats nobody.
+func (s situation) hasRoom() bool {
+	_, scale := handoff.Overlap{Old: s.inPower.Overlap.Set().Without(s.unseated)}.Beside(s.active, s.active)
+	return scale > 1
+}
+
 // scaleAt is that of the set of a height, and is 1 outside an overlap.
 func (k *Keeper) scaleAt(ctx sdk.Context, height int64) (scale int64, _ error) {
 	scale = 1

@@ -106,7 +106,7 @@ func (s situation) overlapping(address handoff.Address) bool {
 		return false
 	}
 	_, seated := s.inPower.Overlap.Find(address)
-	return seated
+	return seated && s.hasRoom()
 }
 
 func now(ctx sdk.Context) handoff.BlockInfo {

@@ -87,27 +87,31 @@ func (n ledger) inherit(ctx sdk.Context, validator []byte, address handoff.Addre
 	return info, n.inheritBitmap(ctx, info)
 }
 
-// inheritBitmap reads x/slashing's only where a miss may be, since each place costs a read. x/slashing's iterator
-// numbers its chunks as if none were lacking, so that tells where in a chunk a miss is, but not in which.
+// inheritBitmap copies x/slashing's, whose chunks are as long as our pages. Its iterator passes over the chunks that are not
+// stored, and does not say which. So each that has a miss is the next one in which x/slashing finds that miss.
 func (n ledger) inheritBitmap(ctx sdk.Context, info types.SigningInfo) error {
 	const chunk = slashingtypes.MissedBlockBitmapChunkSize
-	var missedAt [chunk]bool
+	var chunks [][]int64 // the places of their misses
+	last := int64(-1)
 	err := n.slashing.IterateMissedBlockBitmap(ctx, info.Address, func(index int64, missed bool) (stop bool) {
-		missedAt[index%chunk] = missedAt[index%chunk] || missed
+		if missed && index/chunk != last {
+			chunks, last = append(chunks, nil), index/chunk
+		}
+		if missed {
+			chunks[len(chunks)-1] = append(chunks[len(chunks)-1], index%chunk)
+		}
 		return false
 	})
-	if err != nil {
-		return err
-	}
-	window, err := n.slashing.SignedBlocksWindow(ctx)
-	for place := int64(0); err == nil && place < min(window, info.IndexOffset); place++ {
-		if !missedAt[place%chunk] {
+	for number := int64(0); err == nil && len(chunks) > 0 && number*chunk < info.IndexOffset; number++ {
+		var found bool
+		if found, err = n.slashing.GetMissedBlockBitmapValue(ctx, info.Address, number*chunk+chunks[0][0]); !found {
 			continue
 		}
-		var missed bool
-		if missed, err = n.slashing.GetMissedBlockBitmapValue(ctx, info.Address, place); missed {
-			_, err = n.bitmaps.fill(ctx, info.Validator, place, place+1, true)
+		page := types.MissedPage{Address: info.Validator, Number: number, Bits: make([]byte, types.PageHeights/8)}
+		for _, place := range chunks[0] {
+			page.Bits[place/8] |= 1 << (place % 8)
 		}
+		chunks, err = chunks[1:], n.bitmaps.Set(ctx, collections.Join(info.Validator, number), page)
 	}
 	return err
 }

@@ -68,7 +68,14 @@ func (d SourceKind) Prepare(ctx sdk.Context, planned types.Terms) error {
 	if err != nil {
 		return err
 	}
-	return types.CheckSet(ctx, keys.set(terms))
+	if err := types.CheckSet(ctx, keys.set(terms)); err != nil {
+		return err
+	}
+	offered, err := d.Source(terms).Offer(ctx)
+	if err == nil && len(offered) == 0 {
+		return types.ErrInvalidPlan.Wrap("every validator on the list has resigned or signed twice: add another")
+	}
+	return err
 }
 
 // Source is the list in the terms.

@@ -41,8 +41,22 @@ func (s source) Offer(ctx sdk.Context) (handoff.Set, error) {
 		if reason := s.cutOff(ctx, record); reason != "" {
 			return nil, changeover.ErrNoSetYet.Wrap(reason)
 		}
+		return changeover.SetOf(record.Validators), nil
 	}
-	return changeover.SetOf(record.Validators), nil
+	return withoutRefusedKeys(ctx, changeover.SetOf(record.Validators)), nil
+}
+
+// withoutRefusedKeys leaves out the keys that CometBFT would not take, if the others are a quorum.
+// To hold the whole set for one validator's key would keep the jailed and the unbonded in power.
+func withoutRefusedKeys(ctx sdk.Context, set handoff.Set) handoff.Set {
+	if set.Validate() != nil {
+		return set
+	}
+	usable := slices.DeleteFunc(slices.Clone(set), func(m handoff.Member) bool { return changeover.CheckSet(ctx, handoff.Set{m}) != nil })
+	if set.HasQuorum(usable.Addresses()) {
+		return usable
+	}
+	return set
 }
 
 func (s source) Alarm(ctx sdk.Context) (string, error) {
