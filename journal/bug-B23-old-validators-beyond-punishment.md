@@ -10,4 +10,4 @@
 
 **Cost.** One record of the whole set every 1,024 blocks, kept for an unbonding period, and two small records for each offender and plan. Stock validators still hang up on a peer that gossips such evidence ([B25](bug-B25-stock-nodes-without-the-header.md)).
 
-**Tests.** `TestAStockSetWithNoHistoryPunishesAnOldValidator` on real nodes. In the module, `TestAReportedDoubleVoteCostsTheOldStakeForAWholeUnbondingPeriod`, `TestOnlyATrueDoubleVoteIsTaken` and `TestAForgedHeaderCostsItsSignersAndNobodyElse`. In the courier, `TestADoubleVoteThatNoBlockHasIsChargedOnce`.
+**Tests.** `TestAStockSetWithNoHistoryPunishesAnOldValidator` on real nodes. In the module, `TestAReportedDoubleVoteCostsTheOldStakeForAWholeUnbondingPeriod`, `TestOnlyATrueDoubleVoteIsTaken` and `TestAForgedHeaderCostsItsSignersAndNobodyElse`. In the courier, `TestADoubleVoteThatNoBlockHasIsChargedOnce`. In one run of `TestAgainstTheRealHub` with its double votes sent as transactions, the real provider slashed and tombstoned the offender.
