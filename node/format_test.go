@@ -118,7 +118,7 @@ func TestTheHomesOfEachReleaseOpenWholeAndGoOn(t *testing.T) {
 			}
 			for _, p := range nodes {
 				mark := p.path("data", "format.json")
-				if release == releases.Third || release == releases.Fourth { // which have this format, and nothing to migrate
+				if release != releases.First && release != releases.Second { // which have this format, and nothing to migrate
 					require.FileExists(t, mark)
 					continue
 				}

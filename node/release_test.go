@@ -25,10 +25,9 @@ func TestAReleasedNetworkUpgradesWithAPlanPendingAndChangesHands(t *testing.T) {
 	t.Parallel()
 	for _, release := range releases.All {
 		t.Run(release.String(), func(t *testing.T) {
-			shedAfter := 10 * time.Minute
-			if release == releases.First || release == releases.Second {
-				shedAfter = 10 * time.Second
-			}
+			shedAfter := map[releases.Release]time.Duration{
+				releases.First: 10 * time.Second, releases.Second: 10 * time.Second, releases.Third: 10 * time.Minute, releases.Fourth: 10 * time.Minute,
+			}[release]
 			upgradePath{name: larkspur.UpgradeName, from: release.Daemon(t), shedAfter: shedAfter}.takeWithAPlanPending(t)
 		})
 	}
@@ -44,7 +43,7 @@ func voteQuickly(t *testing.T, nodes []*process) {
 // An upgradePath leads from one program to another. The empty one is this tree's.
 type upgradePath struct {
 	name, from, to string
-	shedAfter      time.Duration // the first program's default: zero for this tree's
+	shedAfter      time.Duration // the first program's default: zero from 0.4.0 on
 }
 
 // Both sets run the first program, with both kinds of node. A third of the new power comes only afterwards, so the plan is pending at the upgrade.

@@ -13,7 +13,7 @@ import (
 )
 
 // UpgradeName is the software upgrade by which a network of any earlier version comes to this one.
-const UpgradeName = "v0.4.0"
+const UpgradeName = "v0.5.0"
 
 // installChangeover is all that lets the chain change hands. Everything before it is an ordinary application.
 func (app *App) installChangeover(configurator module.Configurator, txRules bool) (err error) {
@@ -31,7 +31,7 @@ func (app *App) installChangeover(configurator module.Configurator, txRules bool
 	}
 	_ = app.Changeover.ValidatorStore() // a network may turn vote extensions on, and Larkspur's are empty
 	// x/upgrade stops a program that lacks the last upgrade that was applied. The last name is for a network that comes from an earlier SDK.
-	for _, name := range []string{UpgradeName, "v0.3.0", "v0.2.0", cosmos.Family} {
+	for _, name := range []string{UpgradeName, "v0.4.0", "v0.3.0", "v0.2.0", cosmos.Family} {
 		app.UpgradeKeeper.SetUpgradeHandler(name, func(ctx context.Context, _ upgradetypes.Plan, from module.VersionMap) (module.VersionMap, error) {
 			return app.Modules.RunMigrations(ctx, configurator, from)
 		})

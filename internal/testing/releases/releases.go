@@ -14,7 +14,7 @@ import (
 	"testing"
 )
 
-// A Release is the commit of a released version. The first two call themselves 0.1.0, the third 0.2.0, and the fourth 0.3.0.
+// A Release is the commit of a released version. The first two call themselves 0.1.0, the third 0.2.0, the fourth 0.3.0, and the fifth 0.4.0.
 type Release string
 
 // The releases, oldest first.
@@ -23,10 +23,11 @@ const (
 	Second Release = "f0600936dccc2cf10840f7d0109eccad08b9549b"
 	Third  Release = "d4857e1eb3675bebcf2207b36c0e400eaff47fb6"
 	Fourth Release = "7b375c02bd027f4ea577fe5ffbbb3f1ff8647a5d"
+	Fifth  Release = "cf1b450572405ce958723b2b5a38b3583ebfa821"
 )
 
 // All lists the releases, oldest first.
-var All = []Release{First, Second, Third, Fourth}
+var All = []Release{First, Second, Third, Fourth, Fifth}
 
 // String returns the short hash, which suits a subtest's name.
 func (r Release) String() string { return string(r[:7]) }
