@@ -1183,6 +1183,10 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [B47. A stock validator that kept its key off the disk sent no heartbeat](bug-B47-a-key-off-the-disk.md)
 - [B48. A `noise://` signer got no heartbeats (U22)](bug-B48-a-signer-that-dials-by-noise.md)
 - [B49. A stock node's log and the doctor named the wrong cause, or none](bug-B49-the-wrong-cause.md)
+- [B50. A validator with a remote signer depended on the temporary folder](bug-B50-the-relay-and-the-temporary-folder.md)
+- [B51. A sentry or a full node would not stop in a stall at the handoff](bug-B51-a-sentry-that-would-not-stop.md)
+- [B52. One of two stock nodes on a signer gave false notice, and never stopped (fixed in part)](bug-B52-two-stock-nodes-on-one-signer.md)
+- [B53. A stock node that takes SDK 0.54 a block early refuses the upgrade's block (open)](bug-B53-a-binary-changed-a-block-early.md)
 - [B60. `--add`, `--drop` and `--power` failed unless addresses began with `cosmos`](bug-B60-the-tool-assumed-the-prefix-cosmos.md)
 - [B61. `recover` said that the old chain could not resume, and it did](bug-B61-recover-overlooked-the-incoming-set.md)
 - [B62. `recover` took an export whose coins a counterparty had paid out](bug-B62-recover-passed-over-links.md)
@@ -1212,3 +1216,10 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [B120. A failure's log was lost, and an interrupted run left its nodes behind](bug-B120-failures-at-the-end-of-ci.md)
 - [B140. The view passed on broadcasts that it had not read](bug-B140-the-view-lost-coins.md)
 - [B141. The view's JSON was not a node's](bug-B141-the-views-json-lacked-fields.md)
+- [B160. A validator whose pulses have ended loses every turn (open)](bug-B160-a-proposer-whose-pulses-ended.md)
+- [B161. Admitted payments wait over a minute on a chain of small blocks (open)](bug-B161-a-long-queue-for-small-blocks.md)
+- [B162. A rush of votes has relays refused (open)](bug-B162-votes-shut-out-relays.md)
+- [B163. Underpriced payments make an idle node refuse good ones (open)](bug-B163-underpriced-payments.md)
+- [B164. One account's burst is half refused behind a load balancer (open)](bug-B164-a-burst-behind-a-balancer.md)
+- [B165. Two batches wait for each other (open)](bug-B165-two-batches-wait.md)
+- [B166. A multisig's payment got a code although another assembly of it had run](bug-B166-two-assemblies.md)

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"bytes"
+	"sync"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
+	"example.org/changeover/internal/testing/knownbug"
 )
 
 func coins(amount int64) sdk.Coins { return sdk.NewCoins(sdk.NewInt64Coin(larkspur.Denom, amount)) }
@@ -199,4 +201,23 @@ func TestASocketsCallsAreAnsweredWithinAMinuteWhileAMempoolDrainsSlowly(t *testi
 		nodes[0].errorsBySocket(txs...)
 		require.Less(t, time.Since(began), time.Minute, "each waits in its turn")
 	})
+}
+
+func TestTwoBatchesDoNotWaitForEachOther(t *testing.T) {
+	if knownbug.Open(t, "B165", "a valid payment is refused") {
+		return
+	}
+	validator := newNetwork(t, 1, 0)[0]
+	start(validator)
+	validator.submit(payment(t, 3))
+	var workers sync.WaitGroup
+	for _, accounts := range [][2]uint64{{1, 2}, {2, 1}} {
+		batch := cmttypes.Txs{sendForFee(t, accounts[0], 0, 1, 1, 10), sendForFee(t, accounts[1], 0, 0, 1, 10)}
+		workers.Go(func() {
+			for _, answer := range validator.broadcastBatch(batch...) {
+				assert.NotContains(t, string(answer), `"error"`, "a valid payment is refused")
+			}
+		})
+	}
+	workers.Wait()
 }

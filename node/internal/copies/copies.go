@@ -4,6 +4,7 @@
 package copies
 
 import (
+	"bytes"
 	"errors"
 	"hash/maphash"
 	"slices"
@@ -90,6 +91,13 @@ func SealsOf(tx []byte) (seals []Seal) {
 
 // IsCopy reports whether other is a transaction's copy, or itself.
 func IsCopy(other, of []byte) bool { return slices.Contains(SealsOf(of), SealsOf(other)[0]) }
+
+// IsAssembly reports whether other, which has a transaction's sequence, is the same payment of a multisig, whichever members have signed it.
+func IsAssembly(other, of []byte) bool {
+	var a, b txtypes.TxRaw
+	return a.Unmarshal(other) == nil && b.Unmarshal(of) == nil && bytes.Equal(a.BodyBytes, b.BodyBytes) &&
+		slices.ContainsFunc(b.Signatures, func(signature []byte) bool { return len(signature) > longestPlainSignature })
+}
 
 // Admitted remembers what a mempool has lately let in. It is safe for concurrent use.
 type Admitted struct {

@@ -141,7 +141,7 @@ func (f *Front) findRun(ctx context.Context, r Request, t terms, fate fate, heig
 	switch err = errors.Join(failure, err); {
 	case rival != nil && bytes.Equal(rival.Tx, r.Tx):
 		return rival, nil
-	case rival != nil && copies.IsCopy(rival.Tx, r.Tx):
+	case rival != nil && (copies.IsCopy(rival.Tx, r.Tx) || copies.IsAssembly(rival.Tx, r.Tx)):
 		return nil, copies.ErrCopied
 	case rival != nil:
 		return nil, nil

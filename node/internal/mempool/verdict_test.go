@@ -14,6 +14,7 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	dbm "github.com/cosmos/cosmos-db"
+	cryptotypes "github.com/cosmos/cosmos-sdk/crypto/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
@@ -25,6 +26,7 @@ import (
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
+	"example.org/changeover/node/internal/copies"
 	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/tip"
 	"example.org/changeover/node/internal/txindex"
@@ -232,4 +234,24 @@ func TestBytesThatTheNextVersionMayRunGetNoCode(t *testing.T) {
 	assert.Nil(t, answer)
 	failed := &abci.TxResult{Height: 1, Tx: next, Result: abci.ExecTxResult{Code: undecodable.Code}}
 	assert.ErrorContains(t, f.Doubt(failed, 1), "may still take effect")
+}
+
+// Two pairs of its members have signed one payment, and share no signature.
+func TestAnotherAssemblyOfAMultisigsPaymentGetsNoCode(t *testing.T) {
+	assembled := func(to uint64, members ...byte) cmttypes.Tx {
+		var list cryptotypes.MultiSignature
+		for _, member := range members {
+			list.Signatures = append(list.Signatures, bytes.Repeat([]byte{member}, 64))
+		}
+		signature, err := list.Marshal()
+		require.NoError(t, err)
+		return larkspurtest.Copied(t, larkspurtest.Payment(t, people, 1, to, 0), func(raw *txtypes.TxRaw) { raw.Signatures[0] = signature })
+	}
+	f := afterBlock(t, assembled(2, 1, 2))
+	find := func(tx cmttypes.Tx) error {
+		_, err := f.findRun(t.Context(), Request{Tx: tx}, f.Ledger.termsOf(tx), fate{}, 1)
+		return err
+	}
+	require.ErrorIs(t, find(assembled(2, 3, 4)), copies.ErrCopied)
+	require.NoError(t, find(assembled(3, 3, 4)), "another payment does")
 }

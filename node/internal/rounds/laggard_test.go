@@ -8,6 +8,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/testing/knownbug"
 	"example.org/changeover/node/internal/pulse"
 )
 
@@ -83,4 +84,16 @@ func TestAStoppingValidatorStaysForItsTurnOnlyIfThatIsNear(t *testing.T) {
 			require.Equal(t, test.want, time.Since(began), name)
 		})
 	}
+}
+
+// It has gone back to the stock start, and votes as before.
+func TestAProposerWhosePulsesHaveEndedIsWaitedFor(t *testing.T) {
+	if knownbug.Open(t, "B160", "it is passed over") {
+		return
+	}
+	sit(t, 4, func(s *sitting) {
+		s.lives[string(s.address(0))] = pulse.Life{Until: time.Now().Add(-time.Hour), Promised: true, Height: 3}
+		s.vouchedAfter(0)
+		require.Equal(t, timeoutPropose, s.waitsForProposer(), "it is passed over")
+	})
 }

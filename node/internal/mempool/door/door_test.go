@@ -16,6 +16,7 @@ import (
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/testing/knownbug"
 	"example.org/changeover/node/internal/fair"
 )
 
@@ -429,4 +430,13 @@ func TestFullBlocksThatAreSlowDoNotLengthenTheQueue(t *testing.T) {
 	slices.Sort(waits)
 	require.Less(t, waits[len(waits)-1], 6*time.Second)
 	require.Greater(t, float64(len(waits)), 0.9*c.capacity*8*7.9, "of what the chain could have run")
+}
+
+func TestWhatIsAdmittedToAChainOfSmallBlocksWaitsUnderAMinute(t *testing.T) {
+	if knownbug.Open(t, "B161", "admitted payments wait") {
+		return
+	}
+	c, wallets := newChain(12.5, 4*time.Second), &source{rate: 25}
+	c.run(5*time.Minute, wallets)
+	require.Less(t, slices.Max(wallets.waits), time.Minute, "admitted payments wait")
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/larkspur/larkspurtest"
+	"example.org/changeover/internal/testing/knownbug"
 	"example.org/changeover/node/internal/mempool"
 )
 
@@ -82,4 +83,20 @@ func TestWhatExpiresWhileItIsEarlyIsNotFiled(t *testing.T) {
 	c.submit(pay(t, 1, 0))
 	require.ErrorIs(t, <-verdict, errItsTurn)
 	require.Len(t, c.Txs(), 1)
+}
+
+// Its predecessors come one by one through other nodes, as behind a load balancer.
+func TestAnEarlyPaymentWaitsWhileItsAccountsLineMoves(t *testing.T) {
+	if knownbug.Open(t, "B164", "it was refused while its predecessors came") {
+		return
+	}
+	const left = 2 * time.Second
+	c, txs := newChain(t, testLimits), stream(t, 10)
+	answer := make(chan error, 1)
+	go func() { answer <- c.submitSince(t.Context(), txs[9], time.Now().Add(left-mempool.LongestWait)) }()
+	for _, tx := range txs[:9] {
+		time.Sleep(left / 4)
+		require.NoError(t, c.hear(tx, inFull))
+	}
+	require.NoError(t, <-answer, "it was refused while its predecessors came")
 }

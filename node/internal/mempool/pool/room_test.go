@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/testing/knownbug"
 	"example.org/changeover/node/internal/mempool"
 	"example.org/changeover/node/internal/mempool/turns"
 )
@@ -85,4 +86,40 @@ func TestRelayersDoNotWaitBehindWalletsAndNeitherIsRefusedForItsWait(t *testing.
 	require.NoError(t, c.submitSince(t.Context(), vote(t, 2, 0), came))
 	leave()
 	require.NoError(t, <-behindABlock)
+}
+
+func TestVotesMayUseTheRoomThatPaymentsLeave(t *testing.T) {
+	if knownbug.Open(t, "B162", "the mempool has no room") {
+		return
+	}
+	c := newChain(t, testLimits)
+	for sequence := range uint64(testLimits.Txs / sideShare) {
+		c.submit(vote(t, 1+sequence%40, sequence/40))
+	}
+}
+
+// reminders counts how often entries are offered again.
+type reminders struct {
+	noNetwork
+	count int
+}
+
+func (r *reminders) remind(entries []*entry) { r.count += len(entries) }
+
+// Each reminder has every peer that refuses the transaction fetch it and check it again, ahead of good ones.
+func TestWhatNoBlockTakesIsOfferedEverLessOften(t *testing.T) {
+	if knownbug.Open(t, "B163", "it is offered as often as at first") {
+		return
+	}
+	c, peers := newChain(t, testLimits), &reminders{}
+	c.peers = peers
+	c.submit(pay(t, 1, 0))
+	remindersIn := func(blocks int) int {
+		for peers.count = 0; blocks > 0; blocks-- {
+			c.commit()
+		}
+		return peers.count
+	}
+	first := remindersIn(20 * passedOver)
+	require.Less(t, remindersIn(20*passedOver), first, "it is offered as often as at first")
 }
