@@ -405,6 +405,7 @@ The bugs that are open are in [the README](../README.md#known-issues), each with
 - [What may go out of its turn](out-of-turn.md)
 - [What a restart carries over](what-a-restart-carries-over.md)
 - [Who signs each field](who-signs-each-field.md)
+- [What can fail a block, or slow every one](what-can-fail-a-block.md)
 
 ## Bugs
 
@@ -1168,6 +1169,21 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V174. The receipt of an Ethereum payment that waits timed out (open in part)](bug-V174-a-waiting-payments-receipt.md)
 - [V175. A replaced Ethereum payment came back from the gateway that first took it](bug-V175-a-replaced-payment-from-another-gateway.md)
 - [V176. `eth_feeHistory` was null for a block whose results the node lacks](bug-V176-fee-history-is-null.md)
+- [B1. One key rotation halted a consumer on SDK 0.55](bug-B1-a-key-rotation-halted-a-consumer.md)
+- [B2. Validators with no power slowed every block of a consumer](bug-B2-dust-validators-slowed-a-consumer.md)
+- [B3. Every block read every profile, resignation and conviction](bug-B3-every-block-read-every-past-record.md)
+- [B4. One fee in a restricted token halted the chain](bug-B4-a-restricted-fee-halted-the-chain.md)
+- [B5. On the way to a provider, an overlap paid none of the fees](bug-B5-an-overlap-to-a-provider-paid-no-fees.md)
+- [B6. An overlap went unpaid after a module, or without x/distribution](bug-B6-an-overlap-went-unpaid-without-a-pool.md)
+- [B7. The stakers' share left an overlap's pay out](bug-B7-the-stakers-share-left-the-overlap-out.md)
+- [B8. Those who stayed paid for those who had left](bug-B8-those-who-stayed-paid-for-those-who-left.md)
+- [B9. An export gave an overlap's seats to the chain's first source](bug-B9-an-export-gave-seats-to-the-first-source.md)
+- [B10. A key that signed twice under a provider could be listed](bug-B10-a-providers-offender-was-not-convicted.md)
+- [B11. An overlap gave stock nodes that state-sync a false order of proposers](bug-B11-an-overlap-gave-joiners-false-priorities.md)
+- [B12. An overlap seated keys that were rotated away or resigned, and failed renames](bug-B12-an-overlap-seated-retired-keys.md)
+- [B13. One of a provider's validators could keep the set held](bug-B13-one-validator-kept-a-providers-set-held.md)
+- [B14. Four small faults of plans and pay](bug-B14-four-small-faults.md)
+- [B15. A stranger can stake under an old seat's key](bug-B15-a-stranger-stakes-under-an-old-seat.md)
 - [B20. Evidence that was sent again stayed pending, and stalled or split the chain](bug-B20-evidence-committed-twice.md)
 - [B21. One double-sign gave any number of pieces of evidence](bug-B21-a-heap-of-variants.md)
 - [B22. Old evidence at the handoff stopped every new validator](bug-B22-old-evidence-at-the-handoff.md)
