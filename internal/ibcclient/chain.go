@@ -122,7 +122,7 @@ func (c *Chain) polledHeight(ctx context.Context) (int64, error) {
 	c.poll.asked = time.Now()
 	c.poll.Unlock()
 
-	height, err := c.Height(pace.As(ctx, pace.Polling))
+	height, err := c.Height(pace.As(c.outOfTurns(ctx), pace.Polling)) // all who wait share the answer
 	if err != nil {
 		return 0, err
 	}

@@ -20,6 +20,8 @@ const (
 	// benchTime is how long an endpoint that kept us waiting is asked only as a last resort. It is
 	// short, since the others may all be liars.
 	benchTime = time.Minute
+	// An endpoint is slow for a while after any answer that has taken this long. A rescue is a dozen answers in a row.
+	slowAnswer, slowTime = 1500 * time.Millisecond, 30 * time.Second
 )
 
 type endpoint struct {
@@ -28,6 +30,7 @@ type endpoint struct {
 	plain    *jsonrpc.Client // the same endpoint, for answers that we decode ourselves
 	index    uint32
 	timedOut atomic.Pointer[time.Time] // nil once it has answered again
+	dawdled  atomic.Pointer[time.Time]
 	behind   atomic.Bool
 }
 
@@ -36,10 +39,15 @@ func (e *endpoint) benched() bool {
 	return at != nil && time.Since(*at) < benchTime
 }
 
+func (e *endpoint) slow() bool {
+	at := e.dawdled.Load()
+	return at != nil && time.Since(*at) < slowTime
+}
+
 func (e *endpoint) fit() bool { return !e.benched() && !e.behind.Load() }
 
-// Call runs request against one endpoint after another until it succeeds, and starts with that
-// endpoint next time. A request should check what it gets, so that a false answer fails over too.
+// Call runs request against one endpoint after another until it succeeds. A request should check what it gets, so that a false
+// answer fails over too. Outside [Turns], the next call starts with the first endpoint that gave an answer, even if that was "no".
 func Call[T any](ctx context.Context, c *Chain, request func(context.Context, *rpchttp.HTTP) (T, error)) (T, error) {
 	return callEndpoints(ctx, c, func(ctx context.Context, e *endpoint) (T, error) { return request(ctx, e.rpc) })
 }
@@ -48,18 +56,15 @@ func Call[T any](ctx context.Context, c *Chain, request func(context.Context, *r
 // One that is passed over so stays preferred, since the others may be liars.
 func callEndpoints[T any](ctx context.Context, c *Chain, request func(context.Context, *endpoint) (T, error)) (T, error) {
 	var failures error
-	first := c.Preferred()
-	left := c.inOrder(first)
-	only, chosen := c.Chosen(ctx)
-	if chosen {
-		left = c.endpoints[only : only+1]
-	}
+	first, inTurns := c.first(ctx)
+	_, chosen := c.Chosen(ctx)
+	left := c.toAsk(ctx)
 	var busy []*endpoint
 	for len(left) > 0 {
 		e := left[0]
 		left = left[1:]
 		secondOpinion := isRefusal(failures) || errors.Is(failures, ErrNotIndexed)
-		if secondOpinion && e.benched() {
+		if secondOpinion && (e.benched() || isPrompt(ctx) && e.slow()) {
 			break // it is not worth the wait
 		}
 		others := countFit(left, e)
@@ -71,6 +76,7 @@ func callEndpoints[T any](ctx context.Context, c *Chain, request func(context.Co
 			withTimeout = pace.WithTimeout
 		}
 		attempt, cancel := withTimeout(asking, attemptTimeout)
+		began := time.Now()
 		answer, err := func() (_ T, err error) {
 			defer admit.Recover(&err)
 			return request(attempt, e)
@@ -78,10 +84,14 @@ func callEndpoints[T any](ctx context.Context, c *Chain, request func(context.Co
 		if (attempt.Err() != nil || errors.Is(err, pace.ErrLimited)) && ctx.Err() == nil {
 			e.timedOut.Store(new(time.Now()))
 		}
-		cancel()
+		if cancel(); time.Since(began) > slowAnswer {
+			e.dawdled.Store(new(time.Now()))
+		}
 		if err == nil {
 			if !chosen {
 				e.timedOut.Store(nil)
+			}
+			if !chosen && !inTurns && !secondOpinion {
 				c.preferred.CompareAndSwap(first, append(busy, e)[0].index)
 			}
 			return answer, nil
@@ -112,6 +122,26 @@ type inTurnKey struct{}
 
 // InTurn has requests wait for the preferred endpoint even if that is busy, so that a liar with time to spare cannot answer them all.
 func InTurn(ctx context.Context) context.Context { return context.WithValue(ctx, inTurnKey{}, true) }
+
+// toAsk lists the endpoints in the order in which a request tries them.
+func (c *Chain) toAsk(ctx context.Context) []*endpoint {
+	if only, chosen := c.Chosen(ctx); chosen {
+		return c.endpoints[only : only+1]
+	}
+	first, _ := c.first(ctx)
+	if !isPrompt(ctx) {
+		return c.inOrder(first)
+	}
+	var prompt, rest []*endpoint
+	for _, e := range c.inOrder(first) {
+		if e.fit() && !e.slow() {
+			prompt = append(prompt, e)
+		} else {
+			rest = append(rest, e)
+		}
+	}
+	return append(prompt, rest...)
+}
 
 // inOrder lists the endpoints from first round to the one before it, with those that are benched or behind last.
 func (c *Chain) inOrder(first uint32) []*endpoint {
@@ -159,7 +189,7 @@ func (c *Chain) Prompt() (endpoints []int) {
 // SetBehind has an endpoint asked only once the others have failed, or gives it back its turns.
 func (c *Chain) SetBehind(endpoint int, behind bool) { c.endpoints[endpoint].behind.Store(behind) }
 
-// Preferred names the endpoint that is asked first, which is normally the last to have answered.
+// Preferred names the endpoint that is asked first outside [Turns], which is normally the last to have answered.
 func (c *Chain) Preferred() uint32 { return c.preferred.Load() }
 
 // Leave prefers the endpoint after the one named. Many may say so of one bad answer without

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	pageSize = 1000
-	maxPages = 200
+	pageSize    = 1000
+	maxPages    = 200
+	largestList = 32 << 20 // bytes of protobuf
 )
 
 // Refusal is a chain's "no" to a query or a transaction. It matches the SDK's registered errors,
@@ -74,6 +75,9 @@ func (p pastState) Invoke(ctx context.Context, method string, request, reply any
 		if err != nil {
 			return struct{}{}, err
 		}
+		if len(response.Value) > largestAnswer || countFields(response.Value, mostFields) > mostFields {
+			return struct{}{}, errAnswerTooLarge
+		}
 		return struct{}{}, proto.Unmarshal(response.Value, out)
 	})
 	return err
@@ -94,11 +98,18 @@ func callAt[T any](ctx context.Context, c *Chain, height int64, request func(con
 // AllPages gathers every page of a paginated query.
 func AllPages[T any](fetch func(*query.PageRequest) ([]T, *query.PageResponse, error)) ([]T, error) {
 	var all []T
+	var size int
 	page := &query.PageRequest{Limit: pageSize}
 	for range maxPages {
 		items, next, err := fetch(page)
 		if err != nil {
 			return nil, err
+		}
+		for i := range items {
+			size += sizeOf(&items[i])
+		}
+		if uint64(len(items)) > 2*page.Limit || size > largestList { // some of ibc-go's queries give one more than was asked for
+			return nil, errAnswerTooLarge
 		}
 		all = append(all, items...)
 		if page.Key = next.GetNextKey(); len(page.Key) == 0 {
@@ -106,4 +117,14 @@ func AllPages[T any](fetch func(*query.PageRequest) ([]T, *query.PageResponse, e
 		}
 	}
 	return nil, fmt.Errorf("the answer has more than %d pages", maxPages)
+}
+
+// sizeOf takes a pointer to a message, or to a pointer to one. Anything else is small.
+func sizeOf[T any](item *T) int {
+	for _, value := range []any{item, *item} {
+		if message, is := value.(proto.Sizer); is {
+			return message.Size()
+		}
+	}
+	return 0
 }

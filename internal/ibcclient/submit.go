@@ -152,7 +152,7 @@ func (c *Chain) await(ctx context.Context, tx []byte, quick shortcut) (*Receipt,
 		}
 		return c.receipt(ctx, hash)
 	}
-	for offered := time.Now(); wait.For(ctx, pollInterval) == nil; {
+	for offered, offering := time.Now(), ctx; wait.For(ctx, pollInterval) == nil; {
 		receipt, err := look()
 		if err == nil || isRefusal(err) {
 			return receipt, err
@@ -170,8 +170,8 @@ func (c *Chain) await(ctx context.Context, tx []byte, quick shortcut) (*Receipt,
 		if time.Since(offered) < rebroadcastEvery {
 			continue
 		}
-		offered = time.Now()
-		switch err := c.offerAgain(ctx, tx); {
+		offered, offering = time.Now(), c.movedOn(offering) // an endpoint may take a transaction and pass it on to nobody
+		switch err := c.offerAgain(offering, tx); {
 		case errors.Is(err, sdkerrors.ErrWrongSequence) && overtaken != nil:
 			// Not a Refusal: we cannot be sure that it had no effect.
 			return nil, fmt.Errorf("%s: transaction %X was not seen in a block: %s", c.id, hash, err.Error())
@@ -186,8 +186,7 @@ func (c *Chain) await(ctx context.Context, tx []byte, quick shortcut) (*Receipt,
 	return nil, fmt.Errorf("%s: transaction %X is %w: %w (%v)", c.id, hash, errInNoBlock, ctx.Err(), unseen) //nolint:errorlint // that is no cause to match
 }
 
-// offerAgain goes to the next endpoint, since one may take a transaction and pass it on to nobody.
-// Those that are behind have no turns, so they get it too. Their answers are about the past.
+// offerAgain also goes to the endpoints that are behind, which have no turns. Their answers are about the past.
 func (c *Chain) offerAgain(ctx context.Context, tx []byte) error {
 	_, chosen := c.Chosen(ctx)
 	for i, e := range c.endpoints {
@@ -195,7 +194,6 @@ func (c *Chain) offerAgain(ctx context.Context, tx []byte) error {
 			go func() { _ = c.Broadcast(c.Only(ctx, i), tx) }()
 		}
 	}
-	c.Rotate()
 	return c.Broadcast(InTurn(ctx), tx)
 }
 

@@ -103,6 +103,9 @@ func (e *endpoint) simulateByService(ctx context.Context, tx []byte) (s simulati
 	if err != nil {
 		return s, err
 	}
+	if countFields(answer.Value, mostSimulatedFields) > mostSimulatedFields {
+		return s, errAnswerTooLarge
+	}
 	var response txtypes.SimulateResponse
 	if err := response.Unmarshal(answer.Value); err != nil || response.GasInfo == nil || response.Result == nil {
 		return s, cmp.Or(err, errors.New("the simulation has no result"))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/tool/relay"
 	"example.org/changeover/internal/wait"
 )
@@ -39,13 +40,12 @@ func (s *backoff) note(ctx context.Context, err error) bool {
 
 // backOff does nothing after a success. After a failure it waits, longer each time, and after
 // more than one it has other endpoints tried.
-func (s backoff) backOff(ctx context.Context, suspects ...*host) {
+func (s backoff) backOff(ctx context.Context, turns *ibcclient.Turns) {
 	if s == 0 {
 		return
 	}
-	// The suspects take turns, since moving all at once might never pair two honest endpoints.
 	if s > 1 {
-		suspects[int(s)%len(suspects)].chain.Rotate()
+		turns.End()
 	}
 	wait.Sleep(ctx, min(firstRetry<<min(s-1, 10), slowestRetry))
 }

@@ -30,8 +30,8 @@ func chargeUpdate(trial ibcclient.Trial, to *budget, believed int) error {
 // and goes by headers alone: that a block was a handoff is on an endpoint's word, but not that the client cannot skip it.
 // It takes nothing from the feed or a survey, whose endpoint may not be this turn's.
 func (k *clientUpdater) resort(ctx context.Context, refusal error) error {
-	ctx = k.lastResort.turn(ctx, k.turns)
-	k.turns++
+	ctx = k.lastResort.turn(ctx, k.resorts)
+	k.resorts++
 	tip, err := k.feed.chain.Tip(ctx)
 	if err != nil {
 		return err

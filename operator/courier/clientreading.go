@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	cmttypes "github.com/cometbft/cometbft/types"
+
 	"example.org/changeover/internal/ibcclient"
 )
 
@@ -17,23 +19,19 @@ type clientReading struct {
 	taken    time.Time
 }
 
-var errTwoEndpoints = errors.New("one endpoint gave the client, and another the time")
-
-func (h *host) readClient(ctx context.Context, id string) (clientReading, error) {
-	ctx = ibcclient.InTurn(ctx)
-	endpoint := h.chain.Preferred()
-	client, err := h.chain.Client(ctx, id)
-	if err != nil {
-		return clientReading{}, err
+func (h *host) readClient(ctx context.Context, id string) (_ clientReading, failures error) {
+	for _, endpoint := range h.chain.Order(ctx) {
+		ctx := h.chain.Only(ctx, endpoint)
+		client, err := h.chain.Client(ctx, id)
+		if err == nil {
+			var header *cmttypes.Header
+			if header, err = h.chain.Latest(ctx); err == nil {
+				return clientReading{client, header.Time, time.Now()}, nil
+			}
+		}
+		failures = errors.Join(failures, err)
 	}
-	header, err := h.chain.Latest(ctx)
-	if err != nil {
-		return clientReading{}, err
-	}
-	if _, chosen := h.chain.Chosen(ctx); !chosen && h.chain.Preferred() != endpoint && beyondHelp(client, header.Time) {
-		return clientReading{}, errTwoEndpoints
-	}
-	return clientReading{client, header.Time, time.Now()}, nil
+	return clientReading{}, failures
 }
 
 // now is the host's time, if it has gone on making blocks.

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/x/changeover/types"
 )
@@ -38,15 +39,16 @@ func newEvidenceWatcher(chain, provider *host, statusBoard *statusBoard) *eviden
 
 func (w *evidenceWatcher) run(ctx context.Context) {
 	var trouble backoff
+	var turns ibcclient.Turns
 	for wait.Sleep(ctx, witnessPace) {
-		err := w.scan(ctx)
+		err, inTurn := w.scan(ctx), turns.Begin(ctx, w.chain.chain)
 		for i := range w.witnesses {
-			err = errors.Join(err, w.submit(ctx, &w.witnesses[i]))
+			err = errors.Join(err, w.submit(inTurn, &w.witnesses[i]))
 		}
 		if trouble.note(ctx, err) {
-			w.line.report(riskOf(cmp.Or(err, w.blindSpot(ctx)))) // a blind spot is no reason to change endpoints
+			w.line.report(riskOf(cmp.Or(err, w.blindSpot(inTurn)))) // a blind spot is no reason to change endpoints
 		}
-		trouble.backOff(ctx, w.chain)
+		trouble.backOff(ctx, &turns)
 	}
 }
 

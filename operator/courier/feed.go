@@ -24,7 +24,9 @@ const (
 	stuckAfter   = 5 * time.Second
 	laggingAfter = time.Minute
 
-	mostMissing = 32 // handoff headers, since a history can be made up
+	// A history can be made up. So a poll seeks no more of its headers after slowPoll, and only so many are sought in vain.
+	slowPoll    = 2 * time.Second
+	mostMissing = 32
 )
 
 // feed follows one chain on behalf of all who keep its clients, so that forty links cost the
@@ -37,6 +39,7 @@ type feed struct {
 	doubted        atomic.Bool
 	moved, rotated time.Time
 	missing        map[int64]time.Time // handoff heights, and when each was sought in vain
+	unfinished     bool                // the last poll left some of the history unread
 
 	mu      sync.Mutex
 	current view
@@ -95,11 +98,17 @@ func (f *feed) run(ctx context.Context) {
 
 func (f *feed) poll(ctx context.Context) error {
 	last, _ := f.latest()
+	began, asked := time.Now(), f.chain.Preferred()
+	defer func() {
+		if time.Since(began) > slowPoll && f.chain.Preferred() == asked {
+			f.chain.Leave(asked)
+		}
+	}()
 	if f.doubted.Swap(false) {
 		last, ctx = view{}, ibcclient.InTurn(ctx)
 	} else if last.tip != nil {
 		f.leaveStaleEndpoint(last.tip)
-		if height, err := f.chain.Height(ctx); err != nil || height == last.tip.Height {
+		if height, err := f.chain.Height(ctx); err != nil || height == last.tip.Height && !f.unfinished {
 			return err
 		}
 	}
@@ -110,7 +119,9 @@ func (f *feed) poll(ctx context.Context) error {
 	next := view{tip: tip, handoffs: last.handoffs, endpoint: f.chain.Preferred()}
 	// Without the history a handoff is still found, by bisection and a block later.
 	err = f.findHandoffs(ctx, &next)
-	f.moved = time.Now()
+	if last.tip == nil || tip.Height != last.tip.Height {
+		f.moved = time.Now()
+	}
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -139,6 +150,8 @@ func (f *feed) findHandoffs(ctx context.Context, v *view) error {
 		return err
 	}
 	maps.DeleteFunc(f.missing, func(_ int64, sought time.Time) bool { return time.Since(sought) > surveyEvery })
+	f.unfinished = false
+	began := time.Now()
 	for _, changeover := range changeovers {
 		height := changeover.HandoffHeight
 		v.imminent = height > v.tip.Height
@@ -151,6 +164,9 @@ func (f *feed) findHandoffs(ctx context.Context, v *view) error {
 			if _, sought := f.missing[height]; sought || len(f.missing) >= mostMissing {
 				continue
 			}
+			if f.unfinished = time.Since(began) > slowPoll; f.unfinished {
+				break
+			}
 			if block, err = f.chain.LightBlock(pace.As(ctx, pace.Vital), height); err != nil {
 				f.missing[height] = time.Now()
 				continue
@@ -159,6 +175,8 @@ func (f *feed) findHandoffs(ctx context.Context, v *view) error {
 		// The header has the last word: a published height may be called off, or made up.
 		if !bytes.Equal(block.ValidatorsHash, block.NextValidatorsHash) {
 			v.handoffs = append(v.handoffs, block)
+		} else if block != v.tip {
+			f.missing[height] = time.Now()
 		}
 	}
 	return nil

@@ -228,7 +228,6 @@ func TestAPassOfTheProvidersRelayIsChargedToTheEndpointThatItRead(t *testing.T) 
 	defer stop()
 
 	require.Eventually(t, func() bool {
-		chain.chain.Leave(1) // as surveys do now and then
 		return refusals.Load() > 12 && treasury.book.spent(dutiesBudget+onTheWordOf(1, 1)) > 0
 	}, ibcclienttest.Patience, tick)
 	require.Zero(t, treasury.book.spent(dutiesBudget+onTheWordOf(2, 1)))

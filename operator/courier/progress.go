@@ -16,7 +16,7 @@ import (
 
 const (
 	probeEvery = 5 * time.Second
-	// An endpoint that has shown no new block for stillAfter gives way to one that has. If none has for haltedAfter, that is a risk.
+	// An endpoint stands still once it has shown no new block for stillAfter. If none has shown one for haltedAfter, that is a risk.
 	stillAfter, haltedAfter = 30 * time.Second, 45 * time.Second
 	// outdatedAfter allows for a header's date, which is up to two blocks old.
 	outdatedAfter = 2 * haltedAfter
@@ -24,9 +24,8 @@ const (
 
 // progress judges a chain's endpoints by whether their blocks advance. A node that has lost its peers goes on answering, with no error.
 type progress struct {
-	chain     *ibcclient.Chain
-	tips      []shownTip // by endpoint
-	preferred uint32     // at the last probe
+	chain *ibcclient.Chain
+	tips  []shownTip // by endpoint
 }
 
 // shownTip is the highest block that an endpoint has shown.
@@ -66,18 +65,12 @@ func (p *progress) probe(ctx context.Context) []*cmttypes.Header {
 	return headers
 }
 
-// note cuts short the turn of an endpoint that stands still. It does not deny it one, since in a stall only a liar's blocks advance.
 func (p *progress) note(headers []*cmttypes.Header, now time.Time) {
 	for i, header := range headers {
 		if header != nil && header.Height > p.tips[i].height {
 			p.tips[i] = shownTip{header.Height, header.Time, now}
 		}
 	}
-	moves := func(tip shownTip) bool { return now.Sub(tip.shown) < stillAfter }
-	if p.preferred == p.chain.Preferred() && !moves(p.tips[p.preferred]) && slices.ContainsFunc(p.tips, moves) {
-		p.chain.Leave(p.preferred)
-	}
-	p.preferred = p.chain.Preferred()
 }
 
 func (p *progress) risk(now time.Time) Risk {

@@ -27,15 +27,14 @@ func TestEndpointsAreJudgedByTheirProgress(t *testing.T) {
 	for name, c := range map[string]struct {
 		first, second endpoint
 		risk          Cause
-		preferred     uint32
 	}{
-		"slow blocks":              {slow, slow, "", 0},
-		"one is stuck":             {stuck, good, "", 1},
-		"one is down":              {good, down, "", 0},
-		"stuck, and down":          {stuck, down, Halted, 0},
-		"stuck, and behind":        {stuck, lagging, Halted, 1},
-		"a balancer of stuck ones": {flapping, stuck, Halted, 0},
-		"both are down":            {down, down, Unreachable, 0},
+		"slow blocks":              {slow, slow, ""},
+		"one is stuck":             {stuck, good, ""},
+		"one is down":              {good, down, ""},
+		"stuck, and down":          {stuck, down, Halted},
+		"stuck, and behind":        {stuck, lagging, Halted},
+		"a balancer of stuck ones": {flapping, stuck, Halted},
+		"both are down":            {down, down, Unreachable},
 	} {
 		chain, err := ibcclient.Dial("alder-1", testport.Reserve(t), testport.Reserve(t))
 		require.NoError(t, err)
@@ -46,6 +45,5 @@ func TestEndpointsAreJudgedByTheirProgress(t *testing.T) {
 				require.Equal(t, c.risk, p.risk(now).Cause, "%s, after %s", name, now.Sub(began))
 			}
 		}
-		require.Equal(t, c.preferred, chain.Preferred(), name)
 	}
 }

@@ -70,14 +70,15 @@ func newProviderRelayer(between providerLink) *providerRelayer {
 
 func (e *providerRelayer) run(ctx context.Context) {
 	var trouble backoff
+	var turns ibcclient.Turns
 	e.feed.each(ctx, func(view) {
 		for moved := true; moved; {
 			var err error
-			moved, err = e.advance(ctx)
+			moved, err = e.advance(turns.Begin(ctx, e.chain.chain, e.provider.chain))
 			if trouble.note(ctx, err) {
 				e.channel.report(riskOf(err))
 			}
-			trouble.backOff(ctx, e.chain, e.provider)
+			trouble.backOff(ctx, &turns)
 		}
 	})
 	e.stopRelaysBut()

@@ -64,8 +64,8 @@ func TestASpareThatLagsALittleDoesNotHaveAHeaderPaidForAgain(t *testing.T) {
 	cfg := plainConfig(t, p, fundedKey)
 	cfg.Links[0].RPC = []string{p.B.RPC, stuckAt(t, p.B.RPC, p.B.WaitBlocks(2)-1)}
 	k, visit := updaterOf(t, cfg)
-	for _, left := range []uint32{1, 1, 0, 1, 0} {
-		k.host.chain.Leave(left)
+	for _, endpoint := range []int{0, 0, 1, 0, 1} {
+		k.giveTurnTo(t, endpoint)
 		k.read = time.Time{}
 		require.Zero(t, visit())
 	}

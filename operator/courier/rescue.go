@@ -36,7 +36,7 @@ type rescuer struct {
 
 func newRescuer(chain, other *host, options relay.Options, statusBoard *statusBoard) *rescuer {
 	line := statusBoard.line(other.chain.ID(), "rescue")
-	options.Log, options.TakesTurns = line.log, true // a link's surveys see to that
+	options.Log, options.TakesTurns = line.log, true
 	return &rescuer{
 		chain: chain, other: other, options: options, line: line,
 		risks: map[ibcclient.Direction]Risk{},
@@ -47,8 +47,9 @@ func newRescuer(chain, other *host, options relay.Options, statusBoard *statusBo
 func (r *rescuer) run(ctx context.Context) {
 	watchers := newCrew(2*maxRoutes, r.watch)
 	defer watchers.dismiss()
+	var turns ibcclient.Turns
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
-		routes, err := r.routes(ctx)
+		routes, err := r.routes(turns.Begin(ctx, r.chain.chain, r.other.chain))
 		if pause = troubledPace; err == nil && len(routes) > 0 {
 			pause = surveyEvery
 		}

@@ -30,6 +30,13 @@ func updaterOf(t *testing.T, cfg Config) (_ *clientUpdater, visit func() Risk) {
 	}
 }
 
+// giveTurnTo begins a new turn of one of the host's endpoints.
+func (k *clientUpdater) giveTurnTo(t *testing.T, endpoint int) {
+	for k.turns.End(); k.host.chain.Order(k.turns.Begin(t.Context(), k.host.chain))[0] != endpoint; {
+		k.turns.End()
+	}
+}
+
 // stuckAt is an endpoint that has no block after a height, and goes on answering.
 func stuckAt(t *testing.T, node string, height int64) string {
 	return inFrontOf(t, node, func(q *question) any {
@@ -74,11 +81,11 @@ func TestAStuckSpareRaisesNoAlarmForALiveClient(t *testing.T) {
 	cfg.Links[0].RPC = []string{p.B.RPC, stuckBeforeExpiry(t, p)}
 	k, visit := updaterOf(t, cfg)
 	for turn := range 3 {
+		k.giveTurnTo(t, turn%2)
 		if k.survey(t.Context()); turn == 1 {
 			k.read = time.Time{} // a reading falls due in the spare's turn
 		}
 		require.Zero(t, visit(), "turn %d", turn)
-		k.host.chain.Rotate()
 	}
 }
 
@@ -93,8 +100,8 @@ func TestAStuckSpareDoesNotHaveAHeaderPaidForAgain(t *testing.T) {
 	p.A.SwapValidators()
 	p.A.WaitBlocks(3)
 	k, visit := updaterOf(t, cfg)
-	for _, left := range []uint32{1, 1, 0, 1, 0} {
-		k.host.chain.Leave(left)
+	for _, endpoint := range []int{0, 0, 1, 0, 1} {
+		k.giveTurnTo(t, endpoint)
 		k.read = time.Time{}
 		require.Zero(t, visit())
 	}

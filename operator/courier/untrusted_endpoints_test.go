@@ -160,19 +160,31 @@ func TestAnEndpointThatHasStoppedAtAHeightDoesNotPreventRescue(t *testing.T) {
 	}
 }
 
-// A chain is surveyed once for each link, all at about the same time. What counts is the endpoint that it is then left with.
-func TestEveryEndpointHasATurnHoweverManyLinksAChainHas(t *testing.T) {
-	chain, err := ibcclient.Dial("alder-1", testport.Reserve(t), testport.Reserve(t))
-	require.NoError(t, err)
-	shared, followed := &host{chain: chain}, &feed{current: view{tip: new(cmttypes.LightBlock)}}
-	links, asked := []*link{{host: shared, feed: followed}, {host: shared, feed: followed}}, map[uint32]bool{}
-	for range chain.Endpoints() {
-		for _, l := range links {
-			l.survey(t.Context())
-		}
-		asked[chain.Preferred()] = true
+// surveyed is a host of two endpoints that fail, and says which of them a survey asks first.
+func surveyed(t *testing.T) (_ *host, askedFirstBy func(*link) int) {
+	asked := make(chan int, 2)
+	failing := func(endpoint int) string {
+		return inFrontOf(t, "", func(*question) any { asked <- endpoint; return "down" })
 	}
-	require.Len(t, asked, chain.Endpoints())
+	chain, err := ibcclient.Dial("alder-1", failing(0), failing(1))
+	require.NoError(t, err)
+	return &host{chain: chain}, func(l *link) int {
+		l.survey(t.Context())
+		defer func() { <-asked }()
+		return <-asked
+	}
+}
+
+// A chain is surveyed once for each link, all at about the same time.
+func TestEveryEndpointHasATurnHoweverManyLinksAChainHas(t *testing.T) {
+	shared, askedFirstBy := surveyed(t)
+	followed := &feed{current: view{tip: new(cmttypes.LightBlock)}}
+	links := []*link{{host: shared, feed: followed}, {host: shared, feed: followed}}
+	for endpoint := range shared.chain.Endpoints() {
+		for _, l := range links {
+			require.Equal(t, endpoint, askedFirstBy(l))
+		}
+	}
 }
 
 // On a chain with staking, most blocks change some validator's power. The endpoint serves true headers, and calls each a handoff.
@@ -429,11 +441,9 @@ func TestAFalseChainsHandoffCannotUseUpTheGasForTheRealOne(t *testing.T) {
 }
 
 func TestAHandoffThatIsSaidToBeNearDoesNotEndTheEndpointsTurns(t *testing.T) {
-	chain, err := ibcclient.Dial("alder-1", testport.Reserve(t), testport.Reserve(t))
-	require.NoError(t, err)
-	l := &link{host: &host{chain: chain}, feed: &feed{current: view{tip: new(cmttypes.LightBlock), imminent: true}}}
-	l.survey(t.Context())
-	require.EqualValues(t, 1, chain.Preferred())
+	h, askedFirstBy := surveyed(t)
+	l := &link{host: h, feed: &feed{current: view{tip: new(cmttypes.LightBlock), imminent: true}}}
+	require.Equal(t, []int{0, 1}, []int{askedFirstBy(l), askedFirstBy(l)})
 }
 
 // The liar admits to a handoff, but to one whose season is nearly over.

@@ -33,7 +33,7 @@ type link struct {
 	common      *budget
 	lastResort  *lastResort
 
-	surveys uint32
+	surveys ibcclient.Turns
 }
 
 // run surveys the host now and then, and starts an updater for each named client that it finds to follow the chain.
@@ -62,11 +62,8 @@ func (l *link) keep(ctx context.Context, id string) {
 }
 
 func (l *link) survey(ctx context.Context) ([]string, Risk) {
-	// Taking turns keeps one endpoint from hiding a client's plight for long.
-	if v, _ := l.feed.latest(); v.tip != nil {
-		l.host.chain.Leave(l.surveys) // not Rotate: the turns of a host's other links could lead back to the same one each time
-		l.surveys++
-	}
+	ctx = l.surveys.Begin(ctx, l.host.chain)
+	defer l.surveys.End()
 	if _, err := l.host.chain.Latest(ctx); err != nil {
 		return nil, riskOf(err)
 	}
@@ -91,7 +88,8 @@ type clientUpdater struct {
 	trouble  backoff
 	paidTo   int64 // the height to which the last update took it, until it is next read
 	lastPaid payment
-	turns    int // taken at the last resort
+	turns    ibcclient.Turns // of the host's endpoints
+	resorts  int             // turns taken at the last resort
 }
 
 // payment is an update that was seen in a block.
@@ -117,7 +115,7 @@ func (k *clientUpdater) visit(ctx context.Context, v view) {
 	if k.trouble%doubtAfter == 0 && riskOf(err).Cause == Refused {
 		k.feed.doubt(v)
 	}
-	k.trouble.backOff(ctx, k.host)
+	k.trouble.backOff(ctx, &k.turns)
 }
 
 // tend costs the host nothing for most views: what was last read of the client is enough to show
@@ -128,6 +126,7 @@ func (k *clientUpdater) tend(ctx context.Context, v view) error {
 			return nil
 		}
 	}
+	ctx = k.turns.Begin(ctx, k.host.chain) // only now, so that every turn has a reading
 	if err := k.reread(ctx, v); err != nil {
 		return err
 	}
@@ -143,11 +142,11 @@ func (k *clientUpdater) tend(ctx context.Context, v view) error {
 	}
 	k.read = time.Time{} // whatever comes of it, the client may have moved
 	if k.precedesPayment(k.reading) {
-		k.host.chain.Rotate()
+		k.turns.End()
 		return nil
 	}
 	if k.standing.trust.Height < paidTo {
-		k.host.chain.Rotate() // before paying again
+		k.turns.End() // before paying again
 		return fmt.Errorf("it was updated to height %d, yet is said to be at %d", paidTo, k.standing.trust.Height)
 	}
 	path, err := k.findPath(ctx, need, target)

@@ -122,16 +122,15 @@ func TestAnEndpointThatHoldsUpAClosingDoesNotEndAnothersTurn(t *testing.T) {
 		misled.A.Chain, err = ibcclient.Dial(p.A.ID(), p.A.RPC, liar.URL)
 		require.NoError(t, err)
 
-		// Other failures do end a turn, as when a state is pruned under a slow pass. It is then given anew.
+		// Other failures do end a turn, as when a state is pruned under a slow pass. So does the clock.
 		var inARow atomic.Int64
 		stop := p.Relay(&misled, relay.Options{TakesTurns: true, Begin: func(ctx context.Context, d ibcclient.Direction) (context.Context, context.CancelFunc) {
 			switch {
 			case d.To.Chain != misled.A.Chain || inARow.Load() == 3:
-			case objections.Swap(0) > 0 && misled.A.Chain.Preferred() == 0:
+			case objections.Swap(0) > 0 && misled.A.Chain.Order(ctx)[0] == 0:
 				inARow.Add(1)
 			default:
 				inARow.Store(0)
-				misled.A.Chain.Leave(1)
 			}
 			return ctx, func() {}
 		}})

@@ -30,7 +30,7 @@ type eventCache struct {
 	chain *ibcclient.Chain
 
 	beginning sync.Mutex
-	walks     map[string]*walk // the last of each lane, by the id of its end
+	walks     map[walker]*walk // the last of each
 
 	searchingState sync.Mutex
 	searchedState  time.Time
@@ -38,7 +38,7 @@ type eventCache struct {
 }
 
 func newEventCache(chain *ibcclient.Chain, options Options) *eventCache {
-	return &eventCache{Memory: cmp.Or(options.Memories[chain.ID()], NewMemory()), chain: chain, walks: map[string]*walk{}}
+	return &eventCache{Memory: cmp.Or(options.Memories[chain.ID()], NewMemory()), chain: chain, walks: map[walker]*walk{}}
 }
 
 // fetch searches for the first few events that it lacks among sequences, and returns a way to look

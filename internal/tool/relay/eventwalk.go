@@ -18,8 +18,11 @@ const (
 	heightsPerSend = 4 // the most that are worth asking about, for each packet sought
 	sendsPerHeight = 10_000
 	parallelWalks  = 4 // each keeps a core of the endpoint busy
+	// impossibleHeight keeps an endpoint's word from making a count of heights overflow.
+	impossibleHeight = 1 << 62
 	// walkAlong is how long a pass waits for a walk, before it goes on with what has been found so far.
-	walkAlong = time.Second
+	walkAlong   = time.Second
+	longestWalk = time.Minute
 )
 
 // walking finds many of one lane's sends in the heights from the first's to the last's: from their blocks, and then by asking the index about each.
@@ -44,6 +47,12 @@ func (c *eventCache) walking(ctx context.Context, of *sends, missing []eventKey)
 	}
 }
 
+// walker is a lane's end, and the endpoint that is asked first. A walk that one endpoint draws out must not hold up another's turn.
+type walker struct {
+	end      string
+	endpoint int
+}
+
 // walk is the search for a range of one lane's sends.
 type walk struct {
 	last  uint64 // sequence
@@ -66,7 +75,8 @@ func (c *eventCache) walkFor(ctx context.Context, of *sends, missing []eventKey)
 	first, last := missing[0], missing[len(missing)-1]
 	c.beginning.Lock()
 	defer c.beginning.Unlock()
-	if w := c.walks[first.end]; w != nil && w.serves(first.sequence) {
+	by := walker{first.end, c.chain.Order(ctx)[0]}
+	if w := c.walks[by]; w != nil && w.serves(first.sequence) {
 		return w
 	}
 	lowest, highest, worthIt := c.heightsOf(ctx, missing)
@@ -74,9 +84,14 @@ func (c *eventCache) walkFor(ctx context.Context, of *sends, missing []eventKey)
 		return nil
 	}
 	w := &walk{last: last.sequence, done: make(chan struct{})}
-	c.walks[first.end] = w
+	c.walks[by] = w
 	go func() {
-		defer close(w.done)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), longestWalk) // it outlasts the pass, and the turn
+		defer func() {
+			w.spent.Store(ctx.Err() != nil) // so that the next one goes on from there
+			cancel()
+			close(w.done)
+		}()
 		if len(missing) >= shortestRebuild && of.mayBeTransfers() {
 			c.rebuildSends(ctx, *of, missing, lowest, highest)
 			left := slices.DeleteFunc(slices.Clone(missing), func(key eventKey) bool { return !c.wants(key) })
@@ -98,7 +113,7 @@ func (c *eventCache) heightsOf(ctx context.Context, missing []eventKey) (lowest,
 	if lowest > 0 && highest == 0 { // a busy node's index trails its state
 		highest, _ = c.chain.Height(ctx)
 	}
-	return lowest, highest, lowest > 0 && highest >= lowest && highest-lowest <= heightsPerSend*int64(len(missing))
+	return lowest, highest, lowest > 0 && highest >= lowest && highest < impossibleHeight && highest-lowest <= heightsPerSend*int64(len(missing))
 }
 
 func (c *eventCache) searchHeights(ctx context.Context, like eventKey, lowest, highest int64) {

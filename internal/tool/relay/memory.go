@@ -23,6 +23,8 @@ type Memory struct {
 	mu      sync.Mutex
 	entries *simplelru.LRU[eventKey, cachedEvent]
 	bytes   int // of their packets
+
+	ofSlowEndpoints func() *Memory
 }
 
 type cachedEvent struct {
@@ -41,7 +43,7 @@ type cachedEvent struct {
 
 // NewMemory returns an empty one.
 func NewMemory() *Memory {
-	m := new(Memory)
+	m := &Memory{ofSlowEndpoints: sync.OnceValue(NewMemory)}
 	m.entries, _ = simplelru.NewLRU(cachedEvents, func(_ eventKey, e cachedEvent) { m.bytes -= e.size() }) // fails only on a size below one
 	return m
 }

@@ -49,7 +49,8 @@ type Options struct {
 	Budgets map[string]Budget
 	// Memories hold each chain's events, by its id. Runs that share one share its bounds. Default: one of its own.
 	Memories map[string]*Memory
-	// TakesTurns says that the caller prefers each endpoint in turn. A closing that waits then ends no endpoint's turn.
+	// TakesTurns has it go by every pair of the chains' endpoints in turn, so that one honest endpoint of each is enough.
+	// Default: it stays with those that answer, until a pass fails.
 	TakesTurns bool
 	// Begin, if set, gives each pass its context, and a way to end it.
 	Begin func(context.Context, ibcclient.Direction) (context.Context, context.CancelFunc)
@@ -62,11 +63,19 @@ type Options struct {
 // Run carries packets, acknowledgements and timeouts both ways, on every channel of the link's
 // connection or between its pair of clients, until ctx ends. Failures are retried.
 func Run(ctx context.Context, link *ibcclient.Link, options Options) {
-	var both sync.WaitGroup
-	a, b := newEventCache(link.A.Chain, options), newEventCache(link.B.Chain, options)
-	both.Go(func() { newRelayer(link.ToB(), options, a, b).run(ctx) })
-	both.Go(func() { newRelayer(link.ToA(), options, b, a).run(ctx) })
-	both.Wait()
+	var all sync.WaitGroup
+	bothWays := func(options Options, forSlow bool) {
+		a, b := newEventCache(link.A.Chain, options), newEventCache(link.B.Chain, options)
+		for _, c := range []*relayer{newRelayer(link.ToB(), options, a, b), newRelayer(link.ToA(), options, b, a)} {
+			c.chains, c.forSlow = []*ibcclient.Chain{link.A.Chain, link.B.Chain}, forSlow
+			all.Go(func() { c.run(ctx) })
+		}
+	}
+	bothWays(options, false)
+	if options.TakesTurns && ibcclient.Pairs(link.A.Chain, link.B.Chain) > 1 {
+		bothWays(options.forSlowEndpoints(), true)
+	}
+	all.Wait()
 }
 
 // relayer relays in one direction.
@@ -75,6 +84,10 @@ type relayer struct {
 	options              Options
 	log                  *slog.Logger
 	fromEvents, toEvents *eventCache
+
+	turns   ibcclient.Turns
+	chains  []*ibcclient.Chain // in the same order for both directions
+	forSlow bool               // it takes only the turns that the other relayer of its direction passes over
 
 	refreshed time.Time    // From's block time when the client was last known to be fresh
 	transit   atomic.Int64 // how long the last transaction took to get into a block, or a later one to fail, if that was longer
@@ -104,8 +117,8 @@ func newRelayer(d ibcclient.Direction, options Options, fromEvents, toEvents *ev
 func (c *relayer) run(ctx context.Context) {
 	var complained time.Time
 	for {
-		began := time.Now()
-		height, delivered, err := c.pass(ctx)
+		began, inTurn := time.Now(), c.awaitTurn(ctx)
+		height, delivered, err := c.pass(inTurn)
 		if ctx.Err() != nil {
 			return
 		}
@@ -121,8 +134,7 @@ func (c *relayer) run(ctx context.Context) {
 			complained = time.Time{}
 		case err != nil:
 			if endsTurn(err) {
-				c.From.Chain.Rotate()
-				c.To.Chain.Rotate()
+				c.leave(c.From.Chain, c.To.Chain)
 			}
 			_ = wait.For(ctx, retryInterval) // the next pass notices if ctx has ended
 		case c.options.LookEvery == 0:
@@ -165,7 +177,7 @@ func (c *relayer) pass(ctx context.Context) (height int64, delivered int, err er
 	c.adjustWindow(o)
 	c.stuck.lost(o.lost)
 	if err = errors.Join(unplanned, o.err); !endsTurn(err) && len(o.lost) > 0 && len(o.delivered) == 0 { // such an error has the caller do so
-		c.To.Chain.Rotate() // the rival's transaction may be in this endpoint's mempool alone, and never reach a block
+		c.leave(c.To.Chain) // the rival's transaction may be in this endpoint's mempool alone, and never reach a block
 	}
 	return header.Height, len(o.delivered), err
 }
