@@ -8,6 +8,8 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	gogotypes "github.com/cosmos/gogoproto/types"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/testing/testswitch"
 )
 
 type listener struct {
@@ -29,7 +31,7 @@ func TestAConnectionStillFlushesWhenItsTimerIsRung(t *testing.T) {
 		l.BaseReactor = *p2p.NewBaseReactor("listener", l)
 		sw.AddReactor("listener", l)
 		return sw
-	}, p2p.Connect2Switches)
+	}, testswitch.Connect)
 	for _, sw := range switches {
 		t.Cleanup(func() { _ = sw.Stop() })
 	}

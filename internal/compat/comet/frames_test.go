@@ -9,6 +9,8 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	gogotypes "github.com/cosmos/gogoproto/types"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/testing/testswitch"
 )
 
 type batcher struct {
@@ -32,7 +34,7 @@ func TestAConnectionWhoseFramesAreBatchedKeepsNoneBack(t *testing.T) {
 		b.BaseReactor = *p2p.NewBaseReactor("batcher", b)
 		sw.AddReactor("batcher", b)
 		return sw
-	}, p2p.Connect2Switches)
+	}, testswitch.Connect)
 	for _, sw := range switches {
 		t.Cleanup(func() { _ = sw.Stop() })
 		require.True(t, <-batched)

@@ -12,6 +12,8 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	gogotypes "github.com/cosmos/gogoproto/types"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/testing/testswitch"
 )
 
 type meterer struct {
@@ -37,7 +39,7 @@ func TestAMeterSeesEachFrameAndKeepsNoneBack(t *testing.T) {
 		m.BaseReactor = *p2p.NewBaseReactor("meterer", m)
 		sw.AddReactor("meterer", m)
 		return sw
-	}, p2p.Connect2Switches)
+	}, testswitch.Connect)
 	for _, sw := range switches {
 		t.Cleanup(func() { _ = sw.Stop() })
 		require.True(t, <-metered)

@@ -15,6 +15,8 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 	"github.com/syndtr/goleveldb/leveldb"
+
+	"example.org/changeover/internal/testing/testswitch"
 )
 
 const benchValidators = 180
@@ -169,7 +171,7 @@ func connect(b *testing.B, rate int64, joiner *Archive, sourceDB dbm.DB, sources
 		s.AddReactor(ReactorName, archive.Reactor())
 		s.SetLogger(log.NewNopLogger())
 		return s
-	}, p2p.Connect2Switches)
+	}, testswitch.Connect)
 	for _, s := range switches {
 		b.Cleanup(func() { require.NoError(b, s.Stop()) })
 	}

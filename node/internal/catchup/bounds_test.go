@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/internal/testing/testswitch"
 )
 
 // crowd is a message with so many items of a size at a path.
@@ -75,7 +76,7 @@ func TestOnlyAConfiguredPeerMaySendMoreThanTheChainsBlocksHold(t *testing.T) {
 			r.BaseReactor = *p2p.NewBaseReactor("receiver", r)
 			sw.AddReactor("receiver", r)
 			return sw
-		}, p2p.Connect2Switches)
+		}, testswitch.Connect)
 		for _, sw := range switches {
 			t.Cleanup(func() { _ = sw.Stop() })
 		}

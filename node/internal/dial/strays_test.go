@@ -8,6 +8,8 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/p2p/mock"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/testing/testswitch"
 )
 
 // twin is a second connection to the same node.
@@ -22,7 +24,7 @@ func TestAConnectionThatItsTwinTookOffTheListIsClosed(t *testing.T) {
 	switches := p2p.MakeConnectedSwitches(cmtconfig.TestP2PConfig(), 3, func(_ int, sw *p2p.Switch) *p2p.Switch {
 		sw.AddReactor(StraysName, Strays())
 		return sw
-	}, p2p.Connect2Switches)
+	}, testswitch.Connect)
 	for _, sw := range switches {
 		t.Cleanup(func() { _ = sw.Stop() })
 	}

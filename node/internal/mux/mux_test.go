@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/internal/testing/testswitch"
 	"example.org/changeover/node/internal/mux"
 )
 
@@ -38,7 +39,7 @@ func connect(t *testing.T) (to p2p.Peer, receiver *p2p.Switch, heard chan string
 	switches := p2p.MakeConnectedSwitches(cmtconfig.TestP2PConfig(), 2, func(_ int, sw *p2p.Switch) *p2p.Switch {
 		sw.AddReactor(mux.ReactorName, mux.New(first.Handler(hear("first")), second.Handler(hear("second"))))
 		return sw
-	}, p2p.Connect2Switches)
+	}, testswitch.Connect)
 	t.Cleanup(func() { _, _ = switches[0].Stop(), switches[1].Stop() })
 	return comet.Peers(switches[0])[0], switches[1], heard
 }

@@ -24,6 +24,7 @@ import (
 
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
+	"example.org/changeover/internal/testing/testswitch"
 	"example.org/changeover/lab/audit/record"
 	"example.org/changeover/lab/rehearsal/gateway"
 	"example.org/changeover/lab/rehearsal/wire"
@@ -78,7 +79,7 @@ func Start(t *testing.T, options Options) *Network {
 		n.Nodes, n.validator = append(n.Nodes, gateway.Node{Name: name, RPC: address}), node
 		switches = append(switches, node.Switch())
 		for j := range i {
-			p2p.Connect2Switches(switches, i, j)
+			testswitch.Connect(switches, i, j)
 		}
 	}
 	n.Gateway, _ = Gateway(t, n.Nodes)

@@ -23,6 +23,7 @@ import (
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
 	"example.org/changeover/internal/recent"
+	"example.org/changeover/internal/testing/testswitch"
 )
 
 const patience = time.Minute
@@ -101,7 +102,7 @@ func start(t testing.TB, reactor p2p.Reactor) *p2p.Switch {
 }
 
 func connect(a, b comet.Switch) {
-	p2p.Connect2Switches([]*p2p.Switch{comet.Own(a), comet.Own(b)}, 0, 1)
+	testswitch.Connect([]*p2p.Switch{comet.Own(a), comet.Own(b)}, 0, 1)
 }
 
 func (m *member) await(txs [][]byte) {
