@@ -98,8 +98,10 @@ who = "new:rank:4..4"`), "--out", out)
 	page := openPage(t, address)
 
 	const figure = `const figure = (row, column) => parseInt(all("#signers tbody tr")[row]?.cells[column].textContent.replaceAll(",", ""));`
-	page.await(figure + `count("#signers tbody tr") == 4 && text("#signers tbody td") == "new3silent" && figure(0, 2) >= 8`)
-	page.holds(figure + `[1, 2, 3].every((row) => figure(row, 2) < figure(0, 2) && figure(row, 3) > (figure(0, 3) || 0))`)
+	const silent = `count("#signers tbody tr") == 4 && text("#signers tbody td") == "new3silent"`
+	page.await(figure + silent + ` && figure(0, 2) >= 8`)
+	// The others may have missed any number of blocks at the handoff. Once it is dead each block needs all three, so they miss no more.
+	page.await(figure + silent + ` && [1, 2, 3].every((row) => figure(row, 2) < figure(0, 2) && figure(row, 3) > (figure(0, 3) || 0))`)
 	page.holds(`/Settles in(20d 23h|21d)/.test(text("#tiles")) && text("#tiles").includes("Who governsStakers")`)
 	page.photograph("live-list")
 	page.requireNoComplaint()
