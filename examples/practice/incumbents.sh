@@ -59,7 +59,8 @@ start_chains() {
 	for name in "${nodes[@]}"; do
 		peers+=("$(on "$name" larkspurd init "$name" --chain-id larkspur-1 2>&1 | jq -r .node_id)@$(address "$name"):26656")
 	done
-	echo "export LARKSPURD_API_ENABLE=true" >>"$dir/rpc/env"
+	# Hermes asks this node by gRPC, which with IAVL's index can make it differ from the others: see start_stock.
+	echo "export LARKSPURD_API_ENABLE=true LARKSPURD_IAVL_DISABLE_FASTNODE=true" >>"$dir/rpc/env"
 	tell_all "CHAIN_PEERS=${peers[-2]},${peers[-1]}"
 	for name in "${nodes[@]}"; do
 		sed -i -e "s/^persistent_peers = .*/persistent_peers = \"$(IFS=, && echo "${peers[*]}")\"/" -e 's/^pprof_laddr = .*/pprof_laddr = ""/' \
@@ -138,7 +139,11 @@ configure_hermes() {
 			clients = { enabled = true, refresh = true, misbehaviour = false }
 			connections = { enabled = false }
 			channels = { enabled = true }
-			packets = { enabled = true, clear_interval = 10 }
+			packets = { enabled = true, clear_interval = 100_000 }
+			[rest]
+			enabled = true
+			host = "$(address "$1")"
+			port = 3000
 		END
 		hermes_chain larkspur-1 "$(address rpc)" ulark consumer
 		echo "ccv_consumer_chain = true"
@@ -148,13 +153,19 @@ configure_hermes() {
 	on "$1" hermes keys add --chain "$2" --mnemonic-file <(jq -r .mnemonic "$dir/$1/far.json")
 }
 
+# relay MACHINE runs Hermes as docs/reference/interop.md says. With a clear_interval in place of the loop it falls behind, and then gives up.
+relay() {
+	start_hermes "$1"
+	spawn "$1" sh -c "while sleep 4; do curl -s -o /dev/null -X POST http://$(address "$1"):3000/clear_packets; done"
+}
+
 relay_provider() {
 	configure_hermes relayer1 meridian-1 "$(provider_address new1)" umer
 	on relayer1 hermes create connection --a-chain larkspur-1 --a-client 07-tendermint-0 --b-client 07-tendermint-0
 	local connection
 	connection=$(on team larkspurd query ibc connection path 07-tendermint-0 --output json | jq -er '.connection_paths[0]')
 	on relayer1 hermes create channel --a-chain larkspur-1 --a-connection "$connection" --a-port consumer --b-port provider --order ordered --channel-version 1
-	spawn relayer1 hermes start
+	relay relayer1
 	# A stock consumer takes no user's transaction until its first update has come.
 	send old1 providerd staking delegate "$(on old2 providerd keys show operator --bech val --address)" 1000000000umer --from operator
 	patiently on team larkspurd query ccvconsumer provider-info
@@ -166,7 +177,7 @@ relay_link() {
 	configure_hermes relayer2 sorrel-1 "$(address link)" usor
 	await_blocks "$(address link)"
 	on relayer2 hermes create channel --a-chain larkspur-1 --b-chain sorrel-1 --a-port transfer --b-port transfer --new-client-connection --yes
-	spawn relayer2 hermes start
+	relay relayer2
 }
 
 # The plain consumer has a counterparty besides its provider. The other has representatives, who are bonded, and sign nothing.

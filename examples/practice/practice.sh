@@ -132,11 +132,12 @@ start_chain() {
 }
 
 # start_stock MACHINE DAEMON FOLDER ADDRESS PEERS
+# Before IAVL 1.2.7, a gRPC query during a commit can put a deleted key back into the cache of its index, where blocks then find it.
 start_stock() {
 	sed -i -e 's/^timeout_commit = .*/timeout_commit = "300ms"/' -e 's/^allow_duplicate_ip = .*/allow_duplicate_ip = true/' \
 		-e 's/^addr_book_strict = .*/addr_book_strict = false/' "$dir/$1/$3/config/config.toml"
 	spawn "$1" "$2" start --p2p.laddr "tcp://$4:26656" --rpc.laddr "tcp://$4:26657" --grpc.address "$4:9090" \
-		--rpc.pprof_laddr "" --p2p.persistent_peers "$5" --minimum-gas-prices 0stake
+		--rpc.pprof_laddr "" --p2p.persistent_peers "$5" --minimum-gas-prices 0stake --iavl-disable-fastnode
 }
 
 start_provider() {
@@ -216,7 +217,16 @@ start_relayer() {
 	theirs=$(created "$1" 07-tendermint client --host-chain "$2" --reference-chain larkspur-1 --trust-threshold $level --trusting-period $period)
 	connection=$(created "$1" connection connection --a-chain larkspur-1 --a-client "$ours" --b-client "$theirs")
 	on "$1" hermes create channel --a-chain larkspur-1 --a-connection "$connection" --a-port transfer --b-port transfer
+	start_hermes "$1"
+}
+
+# start_hermes MACHINE returns once Hermes has subscribed. It gives up for good on a chain whose node is down before then.
+start_hermes() {
 	spawn "$1" hermes start
+	until grep -qs 'Hermes has started' "$dir/$1/hermes.log"; do
+		kill -0 "$(<"$dir/$1/hermes.pid")" || fail "Hermes has ended: see $dir/$1/hermes.log"
+		sleep 0.2
+	done
 }
 
 # together runs each of its arguments, all at once.
@@ -305,10 +315,7 @@ down() {
 			[ -e "$file" ] || continue
 			pid=$(<"$file")
 			# After a reboot the id may be another program's.
-			if [ "/proc/$pid/cwd" -ef "$dir/$name" ]; then
-				kill "$pid"
-				stopping+=("$pid")
-			fi
+			if [ "/proc/$pid/cwd" -ef "$dir/$name" ] && kill "$pid"; then stopping+=("$pid"); fi
 			rm "$file"
 		done
 	done

@@ -213,22 +213,35 @@ type practice struct {
 }
 
 func startPractice(t *testing.T, network string, env ...string) *practice {
-	// It uses the usual ports, on loopback addresses of its own. No other test holds this lease, and so these addresses.
-	lease, err := machine.LeasePorts("127.0.0.1", 1)
-	require.NoError(t, err)
-	t.Cleanup(lease.Release)
-
+	addresses := leaseAddresses(t)
 	p := &practice{t: t, dir: filepath.Join(outDir(t), "practice"), chains: "--node $CHAIN_RPC $LINKS", running: map[string]int{}}
 	if network == "provider" || network == "follow" {
 		p.chains += " --provider $PROVIDER_RPC"
 	}
-	p.env = append(slices.Concat(os.Environ(), env), fmt.Sprint("PRACTICE_NET=127.77.", lease.First/256))
+	p.env = append(slices.Concat(os.Environ(), env), "PRACTICE_NET="+addresses)
 	limited, release := context.WithTimeout(t.Context(), 10*time.Minute)
 	t.Cleanup(release)
 	p.ctx, p.fail = context.WithCancelCause(limited)
 	t.Cleanup(func() { p.script("down", p.dir) })
 	p.script("up", p.dir, network)
 	return p
+}
+
+// leaseAddresses returns loopback addresses on which a network can use the usual ports. No other test holds their lease,
+// and no node is left on them by one that was interrupted.
+func leaseAddresses(t *testing.T) (prefix string) {
+	for {
+		lease, err := machine.LeasePorts("127.0.0.1", 1)
+		require.NoError(t, err)
+		t.Cleanup(lease.Release)
+		prefix = fmt.Sprint("127.77.", lease.First/256)
+		for host := 1; host < 255 && err == nil; host++ {
+			err = machine.CheckPorts(fmt.Sprint(prefix, ".", host), 26656, 2)
+		}
+		if err == nil {
+			return prefix
+		}
+	}
 }
 
 func (p *practice) script(args ...string) {
