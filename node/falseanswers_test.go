@@ -24,13 +24,14 @@ import (
 // A stock validator confirms a block only by the next, which never comes here.
 func TestACommittedPaymentIsNotDeniedWhileItsBlockIsUnconfirmed(t *testing.T) {
 	nodes := newNetwork(t, 1, 1)
-	validator, entry, tx := nodes[0], nodes[1], payment(t, 1)
+	validator, entry := nodes[0], nodes[1]
 	validator.kind = stockDaemon
 	for _, p := range nodes {
 		p.config.Consensus.TimeoutCommit = 2 * time.Second
 	}
 	start(nodes...)
 	entry.awaitReady(2)
+	var tx cmttypes.Tx
 	for account := uint64(1); ; account++ { // until the pause comes before the next block
 		tx = payment(t, account)
 		validator.submit(tx)
