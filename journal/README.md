@@ -406,6 +406,7 @@ The bugs that are open are in [the README](../README.md#known-issues), each with
 - [What a restart carries over](what-a-restart-carries-over.md)
 - [Who signs each field](who-signs-each-field.md)
 - [What can fail a block, or slow every one](what-can-fail-a-block.md)
+- [Each task takes its own turns among endpoints](turns-among-endpoints.md)
 
 ## Bugs
 
@@ -1230,8 +1231,16 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [B108. Nodes with every block said "may have been saved" of bytes that never ran](bug-B108-may-have-been-saved.md)
 - [B109. A search by a key that was not indexed found nothing](bug-B109-a-key-that-is-not-indexed.md)
 - [B120. A failure's log was lost, and an interrupted run left its nodes behind](bug-B120-failures-at-the-end-of-ci.md)
+- [B121. Two causes for which the democracy consumer's test failed (U56, U70, U71)](bug-B121-a-deleted-key-in-iavls-cache.md)
+- [B122. Seven packages' tests panicked if a handshake took a second (U74)](bug-B122-a-handshake-of-one-second.md)
 - [B140. The view passed on broadcasts that it had not read](bug-B140-the-view-lost-coins.md)
 - [B141. The view's JSON was not a node's](bug-B141-the-views-json-lacked-fields.md)
+- [B142. One lying endpoint kept its turn, and a client expired](bug-B142-a-liar-kept-its-turn.md)
+- [B143. Two chains' honest endpoints were never paired](bug-B143-turns-in-lockstep.md)
+- [B144. An honest, slow spare made transfers expire](bug-B144-a-slow-spare.md)
+- [B145. One false height in a search stopped a lane's rescue for good](bug-B145-a-false-height-stopped-rescue.md)
+- [B146. A long history froze the courier's view of the chain](bug-B146-a-long-history-froze-the-feed.md)
+- [B147. One lying endpoint filled a courier's memory with a list](bug-B147-a-list-filled-the-memory.md)
 - [B160. A validator whose pulses have ended loses every turn (open)](bug-B160-a-proposer-whose-pulses-ended.md)
 - [B161. Admitted payments wait over a minute on a chain of small blocks (open)](bug-B161-a-long-queue-for-small-blocks.md)
 - [B162. A rush of votes has relays refused (open)](bug-B162-votes-shut-out-relays.md)
