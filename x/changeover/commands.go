@@ -36,10 +36,11 @@ func (AppModule) AutoCLIOptions() *autocliv1.ModuleOptions {
 			{RpcMethod: "History", Short: "List every changeover, or a page of them"},
 			{
 				RpcMethod: "PastValidators", Use: "past-validators [height] [validators-hash]", Short: "Show the validator set of a past height",
-				PositionalArgs: []*autocliv1.PositionalArgDescriptor{{ProtoField: "height"}, {ProtoField: "validators_hash"}},
+				PositionalArgs: []*autocliv1.PositionalArgDescriptor{{ProtoField: "height"}, {ProtoField: "validators_hash", Optional: true}},
 			},
+			{RpcMethod: "Bridges", Short: "List the blocks after which the validator set had drifted far, whose headers the chain keeps"},
 			{
-				RpcMethod: "HandoffHeader", Use: "handoff-header [height]", Short: "Show a handoff's signed header, if the chain keeps it",
+				RpcMethod: "HandoffHeader", Use: "handoff-header [height]", Short: "Show a handoff's or a bridge's signed header, if the chain keeps it",
 				PositionalArgs: []*autocliv1.PositionalArgDescriptor{{ProtoField: "height"}},
 			},
 			{

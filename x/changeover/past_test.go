@@ -80,6 +80,26 @@ func TestPastSetsAreKeptForAnUnbondingPeriod(t *testing.T) {
 	require.Equal(t, c.sets[recent+1].Hash(), c.pastSet(recent+1, c.sets[recent+1].Hash()))
 }
 
+func TestASetIsGivenWithoutItsHashOnlyWhereTheRecordsAreCertain(t *testing.T) {
+	c := newChain(t, oldSet)
+	c.blocks(5)
+	require.Equal(t, c.sets[3].Hash(), c.pastSet(3, nil), "though the set has never changed")
+	c.churn(10)
+	for height := int64(3); height <= c.height+2; height++ {
+		require.Equal(t, c.sets[height].Hash(), c.pastSet(height, nil), "height %d", height)
+	}
+	require.Nil(t, c.pastSet(c.height+3, nil))
+
+	c.now = c.now.Add(c.status().UnbondingTime + time.Hour)
+	c.churn(3)
+	require.Nil(t, c.pastSet(3, nil))
+	for height := int64(1); height <= c.height; height++ {
+		if got := c.pastSet(height, nil); got != nil {
+			require.Equal(t, c.sets[height].Hash(), got, "height %d", height)
+		}
+	}
+}
+
 // signedBy commits a header with the precommits of some of the old validators.
 func (c *chain) signedBy(header cmttypes.Header, names ...string) *cmttypes.SignedHeader {
 	set, hash := c.sets[header.Height], header.Hash()

@@ -91,9 +91,189 @@ func (m *SetChange) GetWhole() bool {
 	return false
 }
 
+// Bridge is a block whose header announces a set that has drifted far. A light client may be unable to skip it.
+type Bridge struct {
+	Height int64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// Empty until that block has been executed.
+	Hash []byte `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
+}
+
+func (m *Bridge) Reset()         { *m = Bridge{} }
+func (m *Bridge) String() string { return proto.CompactTextString(m) }
+func (*Bridge) ProtoMessage()    {}
+func (*Bridge) Descriptor() ([]byte, []int) {
+	return fileDescriptor_6f80d43ad13fc538, []int{1}
+}
+func (m *Bridge) XXX_Unmarshal(b []byte) error {
+	return m.Unmarshal(b)
+}
+func (m *Bridge) XXX_Marshal(b []byte, deterministic bool) ([]byte, error) {
+	if deterministic {
+		return xxx_messageInfo_Bridge.Marshal(b, m, deterministic)
+	} else {
+		b = b[:cap(b)]
+		n, err := m.MarshalToSizedBuffer(b)
+		if err != nil {
+			return nil, err
+		}
+		return b[:n], nil
+	}
+}
+func (m *Bridge) XXX_Merge(src proto.Message) {
+	xxx_messageInfo_Bridge.Merge(m, src)
+}
+func (m *Bridge) XXX_Size() int {
+	return m.Size()
+}
+func (m *Bridge) XXX_DiscardUnknown() {
+	xxx_messageInfo_Bridge.DiscardUnknown(m)
+}
+
+var xxx_messageInfo_Bridge proto.InternalMessageInfo
+
+func (m *Bridge) GetHeight() int64 {
+	if m != nil {
+		return m.Height
+	}
+	return 0
+}
+
+func (m *Bridge) GetHash() []byte {
+	if m != nil {
+		return m.Hash
+	}
+	return nil
+}
+
+// BridgedSet is the set that the last bridge announced, from which drift is measured.
+type BridgedSet struct {
+	Validators []Validator `protobuf:"bytes,1,rep,name=validators,proto3" json:"validators"`
+}
+
+func (m *BridgedSet) Reset()         { *m = BridgedSet{} }
+func (m *BridgedSet) String() string { return proto.CompactTextString(m) }
+func (*BridgedSet) ProtoMessage()    {}
+func (*BridgedSet) Descriptor() ([]byte, []int) {
+	return fileDescriptor_6f80d43ad13fc538, []int{2}
+}
+func (m *BridgedSet) XXX_Unmarshal(b []byte) error {
+	return m.Unmarshal(b)
+}
+func (m *BridgedSet) XXX_Marshal(b []byte, deterministic bool) ([]byte, error) {
+	if deterministic {
+		return xxx_messageInfo_BridgedSet.Marshal(b, m, deterministic)
+	} else {
+		b = b[:cap(b)]
+		n, err := m.MarshalToSizedBuffer(b)
+		if err != nil {
+			return nil, err
+		}
+		return b[:n], nil
+	}
+}
+func (m *BridgedSet) XXX_Merge(src proto.Message) {
+	xxx_messageInfo_BridgedSet.Merge(m, src)
+}
+func (m *BridgedSet) XXX_Size() int {
+	return m.Size()
+}
+func (m *BridgedSet) XXX_DiscardUnknown() {
+	xxx_messageInfo_BridgedSet.DiscardUnknown(m)
+}
+
+var xxx_messageInfo_BridgedSet proto.InternalMessageInfo
+
+func (m *BridgedSet) GetValidators() []Validator {
+	if m != nil {
+		return m.Validators
+	}
+	return nil
+}
+
+type QueryBridgesRequest struct {
+}
+
+func (m *QueryBridgesRequest) Reset()         { *m = QueryBridgesRequest{} }
+func (m *QueryBridgesRequest) String() string { return proto.CompactTextString(m) }
+func (*QueryBridgesRequest) ProtoMessage()    {}
+func (*QueryBridgesRequest) Descriptor() ([]byte, []int) {
+	return fileDescriptor_6f80d43ad13fc538, []int{3}
+}
+func (m *QueryBridgesRequest) XXX_Unmarshal(b []byte) error {
+	return m.Unmarshal(b)
+}
+func (m *QueryBridgesRequest) XXX_Marshal(b []byte, deterministic bool) ([]byte, error) {
+	if deterministic {
+		return xxx_messageInfo_QueryBridgesRequest.Marshal(b, m, deterministic)
+	} else {
+		b = b[:cap(b)]
+		n, err := m.MarshalToSizedBuffer(b)
+		if err != nil {
+			return nil, err
+		}
+		return b[:n], nil
+	}
+}
+func (m *QueryBridgesRequest) XXX_Merge(src proto.Message) {
+	xxx_messageInfo_QueryBridgesRequest.Merge(m, src)
+}
+func (m *QueryBridgesRequest) XXX_Size() int {
+	return m.Size()
+}
+func (m *QueryBridgesRequest) XXX_DiscardUnknown() {
+	xxx_messageInfo_QueryBridgesRequest.DiscardUnknown(m)
+}
+
+var xxx_messageInfo_QueryBridgesRequest proto.InternalMessageInfo
+
+type QueryBridgesResponse struct {
+	// The newest 1,000 of the last unbonding period, oldest first.
+	Bridges []Bridge `protobuf:"bytes,1,rep,name=bridges,proto3" json:"bridges"`
+}
+
+func (m *QueryBridgesResponse) Reset()         { *m = QueryBridgesResponse{} }
+func (m *QueryBridgesResponse) String() string { return proto.CompactTextString(m) }
+func (*QueryBridgesResponse) ProtoMessage()    {}
+func (*QueryBridgesResponse) Descriptor() ([]byte, []int) {
+	return fileDescriptor_6f80d43ad13fc538, []int{4}
+}
+func (m *QueryBridgesResponse) XXX_Unmarshal(b []byte) error {
+	return m.Unmarshal(b)
+}
+func (m *QueryBridgesResponse) XXX_Marshal(b []byte, deterministic bool) ([]byte, error) {
+	if deterministic {
+		return xxx_messageInfo_QueryBridgesResponse.Marshal(b, m, deterministic)
+	} else {
+		b = b[:cap(b)]
+		n, err := m.MarshalToSizedBuffer(b)
+		if err != nil {
+			return nil, err
+		}
+		return b[:n], nil
+	}
+}
+func (m *QueryBridgesResponse) XXX_Merge(src proto.Message) {
+	xxx_messageInfo_QueryBridgesResponse.Merge(m, src)
+}
+func (m *QueryBridgesResponse) XXX_Size() int {
+	return m.Size()
+}
+func (m *QueryBridgesResponse) XXX_DiscardUnknown() {
+	xxx_messageInfo_QueryBridgesResponse.DiscardUnknown(m)
+}
+
+var xxx_messageInfo_QueryBridgesResponse proto.InternalMessageInfo
+
+func (m *QueryBridgesResponse) GetBridges() []Bridge {
+	if m != nil {
+		return m.Bridges
+	}
+	return nil
+}
+
 type QueryPastValidatorsRequest struct {
 	Height int64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	// The hash that the header of that height has for its validators, in hex.
+	// The hash that the header of that height has for its validators, in hex. Without it, only a height that the records cover has an answer.
 	ValidatorsHash string `protobuf:"bytes,2,opt,name=validators_hash,json=validatorsHash,proto3" json:"validators_hash,omitempty"`
 }
 
@@ -101,7 +281,7 @@ func (m *QueryPastValidatorsRequest) Reset()         { *m = QueryPastValidatorsR
 func (m *QueryPastValidatorsRequest) String() string { return proto.CompactTextString(m) }
 func (*QueryPastValidatorsRequest) ProtoMessage()    {}
 func (*QueryPastValidatorsRequest) Descriptor() ([]byte, []int) {
-	return fileDescriptor_6f80d43ad13fc538, []int{1}
+	return fileDescriptor_6f80d43ad13fc538, []int{5}
 }
 func (m *QueryPastValidatorsRequest) XXX_Unmarshal(b []byte) error {
 	return m.Unmarshal(b)
@@ -152,7 +332,7 @@ func (m *QueryPastValidatorsResponse) Reset()         { *m = QueryPastValidators
 func (m *QueryPastValidatorsResponse) String() string { return proto.CompactTextString(m) }
 func (*QueryPastValidatorsResponse) ProtoMessage()    {}
 func (*QueryPastValidatorsResponse) Descriptor() ([]byte, []int) {
-	return fileDescriptor_6f80d43ad13fc538, []int{2}
+	return fileDescriptor_6f80d43ad13fc538, []int{6}
 }
 func (m *QueryPastValidatorsResponse) XXX_Unmarshal(b []byte) error {
 	return m.Unmarshal(b)
@@ -196,7 +376,7 @@ func (m *QueryHandoffHeaderRequest) Reset()         { *m = QueryHandoffHeaderReq
 func (m *QueryHandoffHeaderRequest) String() string { return proto.CompactTextString(m) }
 func (*QueryHandoffHeaderRequest) ProtoMessage()    {}
 func (*QueryHandoffHeaderRequest) Descriptor() ([]byte, []int) {
-	return fileDescriptor_6f80d43ad13fc538, []int{3}
+	return fileDescriptor_6f80d43ad13fc538, []int{7}
 }
 func (m *QueryHandoffHeaderRequest) XXX_Unmarshal(b []byte) error {
 	return m.Unmarshal(b)
@@ -241,7 +421,7 @@ func (m *QueryHandoffHeaderResponse) Reset()         { *m = QueryHandoffHeaderRe
 func (m *QueryHandoffHeaderResponse) String() string { return proto.CompactTextString(m) }
 func (*QueryHandoffHeaderResponse) ProtoMessage()    {}
 func (*QueryHandoffHeaderResponse) Descriptor() ([]byte, []int) {
-	return fileDescriptor_6f80d43ad13fc538, []int{4}
+	return fileDescriptor_6f80d43ad13fc538, []int{8}
 }
 func (m *QueryHandoffHeaderResponse) XXX_Unmarshal(b []byte) error {
 	return m.Unmarshal(b)
@@ -279,6 +459,10 @@ func (m *QueryHandoffHeaderResponse) GetSignedHeader() []byte {
 
 func init() {
 	proto.RegisterType((*SetChange)(nil), "changeover.v1.SetChange")
+	proto.RegisterType((*Bridge)(nil), "changeover.v1.Bridge")
+	proto.RegisterType((*BridgedSet)(nil), "changeover.v1.BridgedSet")
+	proto.RegisterType((*QueryBridgesRequest)(nil), "changeover.v1.QueryBridgesRequest")
+	proto.RegisterType((*QueryBridgesResponse)(nil), "changeover.v1.QueryBridgesResponse")
 	proto.RegisterType((*QueryPastValidatorsRequest)(nil), "changeover.v1.QueryPastValidatorsRequest")
 	proto.RegisterType((*QueryPastValidatorsResponse)(nil), "changeover.v1.QueryPastValidatorsResponse")
 	proto.RegisterType((*QueryHandoffHeaderRequest)(nil), "changeover.v1.QueryHandoffHeaderRequest")
@@ -288,32 +472,36 @@ func init() {
 func init() { proto.RegisterFile("changeover/v1/past.proto", fileDescriptor_6f80d43ad13fc538) }
 
 var fileDescriptor_6f80d43ad13fc538 = []byte{
-	// 394 bytes of a gzipped FileDescriptorProto
-	0x1f, 0x8b, 0x08, 0x00, 0x00, 0x00, 0x00, 0x00, 0x02, 0xff, 0x8c, 0x92, 0x41, 0x8b, 0xd3, 0x40,
-	0x14, 0xc7, 0x33, 0xdb, 0xb5, 0xec, 0xce, 0xee, 0x2a, 0x84, 0x45, 0x62, 0x84, 0x34, 0xc4, 0x83,
-	0xf1, 0x32, 0xa1, 0x2d, 0x88, 0x27, 0xc1, 0xf6, 0xd2, 0xa3, 0x46, 0xf1, 0x20, 0x94, 0x32, 0x35,
-	0x2f, 0x33, 0x81, 0x34, 0x13, 0x33, 0xd3, 0xd8, 0x7e, 0x8b, 0x82, 0x5f, 0xaa, 0xc7, 0x1e, 0x3d,
-	0xa9, 0xb4, 0x5f, 0x44, 0x3a, 0x49, 0xdb, 0x54, 0x04, 0xbd, 0xbd, 0xff, 0x7b, 0xff, 0xdf, 0xe3,
-	0xff, 0x98, 0xc1, 0xd6, 0x67, 0x4e, 0x33, 0x06, 0xa2, 0x84, 0x22, 0x28, 0xbb, 0x41, 0x4e, 0xa5,
-	0x22, 0x79, 0x21, 0x94, 0x30, 0xef, 0x4e, 0x13, 0x52, 0x76, 0x6d, 0xe7, 0xdc, 0xd8, 0x18, 0x6a,
-	0xbb, 0x7d, 0xcf, 0x04, 0x13, 0xba, 0x0c, 0xf6, 0x55, 0xdd, 0xed, 0x30, 0x21, 0x58, 0x0a, 0x81,
-	0x56, 0xd3, 0x79, 0x1c, 0xa8, 0x64, 0x06, 0x52, 0xd1, 0x59, 0x5e, 0x19, 0xbc, 0x6f, 0x08, 0x5f,
-	0xbf, 0x07, 0x35, 0xd4, 0xeb, 0xcc, 0x57, 0xf8, 0x72, 0x6f, 0xb0, 0x90, 0x8b, 0xfc, 0x9b, 0x9e,
-	0x4d, 0x2a, 0x9a, 0x1c, 0x68, 0xf2, 0xe1, 0x40, 0x0f, 0xae, 0xd6, 0x3f, 0x3a, 0xc6, 0xea, 0x67,
-	0x07, 0x85, 0x9a, 0x30, 0x5f, 0xe2, 0xf6, 0x14, 0x62, 0x51, 0x80, 0x75, 0xe1, 0xb6, 0xfc, 0x9b,
-	0x9e, 0x45, 0xce, 0xe2, 0x93, 0x8f, 0x34, 0x4d, 0x22, 0xaa, 0x44, 0x31, 0xb8, 0xdc, 0x93, 0x61,
-	0xed, 0x36, 0xef, 0xf1, 0x83, 0xaf, 0x5c, 0xa4, 0x60, 0xb5, 0x5c, 0xe4, 0x5f, 0x85, 0x95, 0xf0,
-	0xc6, 0xd8, 0x7e, 0x37, 0x87, 0x62, 0xf9, 0x96, 0x4a, 0x75, 0x24, 0x65, 0x08, 0x5f, 0xe6, 0x20,
-	0x95, 0xf9, 0x18, 0xb7, 0x39, 0x24, 0x8c, 0x2b, 0x9d, 0xb3, 0x15, 0xd6, 0xca, 0x7c, 0x8e, 0x1f,
-	0x95, 0x47, 0xf3, 0x84, 0x53, 0xc9, 0xad, 0x0b, 0x17, 0xf9, 0xd7, 0xe1, 0xc3, 0x53, 0x7b, 0x44,
-	0x25, 0xf7, 0xc6, 0xf8, 0xe9, 0x5f, 0xd7, 0xcb, 0x5c, 0x64, 0x12, 0xcc, 0xd7, 0x18, 0x9f, 0x00,
-	0x0b, 0xfd, 0xd7, 0x3d, 0x0d, 0xc2, 0xeb, 0xe3, 0x27, 0x7a, 0xfd, 0x88, 0x66, 0x91, 0x88, 0xe3,
-	0x11, 0xd0, 0x08, 0x8a, 0x7f, 0x84, 0xf7, 0xde, 0xd4, 0x27, 0xff, 0x01, 0xd5, 0x91, 0x9e, 0xe1,
-	0x3b, 0x99, 0xb0, 0x0c, 0xa2, 0x09, 0xd7, 0x03, 0x0d, 0xdf, 0x86, 0xb7, 0x55, 0xb3, 0x32, 0x0f,
-	0x86, 0xeb, 0xad, 0x83, 0x36, 0x5b, 0x07, 0xfd, 0xda, 0x3a, 0x68, 0xb5, 0x73, 0x8c, 0xcd, 0xce,
-	0x31, 0xbe, 0xef, 0x1c, 0xe3, 0xd3, 0x0b, 0x58, 0xd0, 0x59, 0x9e, 0x02, 0x11, 0x05, 0x6b, 0x7c,
-	0x9d, 0x60, 0xd1, 0x14, 0x6a, 0x99, 0x83, 0x9c, 0xb6, 0xf5, 0x63, 0xf7, 0x7f, 0x07, 0x00, 0x00,
-	0xff, 0xff, 0x33, 0xc8, 0x9d, 0xdc, 0x99, 0x02, 0x00, 0x00,
+	// 460 bytes of a gzipped FileDescriptorProto
+	0x1f, 0x8b, 0x08, 0x00, 0x00, 0x00, 0x00, 0x00, 0x02, 0xff, 0xa4, 0x93, 0xcf, 0x6b, 0x13, 0x41,
+	0x14, 0xc7, 0x33, 0x4d, 0x8c, 0xed, 0x6b, 0xaa, 0x30, 0xa6, 0xb2, 0x46, 0xd8, 0x84, 0xf5, 0x60,
+	0xbc, 0xec, 0xd2, 0x56, 0xc5, 0x93, 0x60, 0x7a, 0xc9, 0x41, 0x41, 0xb7, 0xe2, 0x41, 0x28, 0x65,
+	0xe2, 0xbe, 0xcc, 0x2e, 0x24, 0x99, 0x75, 0x66, 0x12, 0xdb, 0xff, 0xa2, 0xe0, 0x3f, 0xd5, 0x63,
+	0x8f, 0x9e, 0x54, 0x92, 0x7f, 0x44, 0x32, 0x33, 0xdb, 0x6c, 0x82, 0xa2, 0xe0, 0xed, 0xfd, 0xf8,
+	0x7e, 0xde, 0xfb, 0xce, 0x63, 0x17, 0xbc, 0x4f, 0x29, 0x9b, 0x70, 0x14, 0x33, 0x94, 0xd1, 0xec,
+	0x20, 0xca, 0x99, 0xd2, 0x61, 0x2e, 0x85, 0x16, 0x74, 0x6f, 0xd5, 0x09, 0x67, 0x07, 0x2d, 0x7f,
+	0x5d, 0x58, 0x6a, 0x1a, 0x79, 0xab, 0xc9, 0x05, 0x17, 0x26, 0x8c, 0x96, 0x91, 0xab, 0xb6, 0xb9,
+	0x10, 0x7c, 0x84, 0x91, 0xc9, 0x06, 0xd3, 0x61, 0xa4, 0xb3, 0x31, 0x2a, 0xcd, 0xc6, 0xb9, 0x15,
+	0x04, 0x5f, 0x09, 0xec, 0x9c, 0xa0, 0x3e, 0x36, 0xe3, 0xe8, 0x0b, 0xa8, 0x2d, 0x05, 0x1e, 0xe9,
+	0x90, 0xee, 0xee, 0x61, 0x2b, 0xb4, 0x74, 0x58, 0xd0, 0xe1, 0xfb, 0x82, 0xee, 0x6d, 0x5f, 0x7d,
+	0x6f, 0x57, 0x2e, 0x7f, 0xb4, 0x49, 0x6c, 0x08, 0xfa, 0x1c, 0xea, 0x03, 0x1c, 0x0a, 0x89, 0xde,
+	0x56, 0xa7, 0xda, 0xdd, 0x3d, 0xf4, 0xc2, 0x35, 0xfb, 0xe1, 0x07, 0x36, 0xca, 0x12, 0xa6, 0x85,
+	0xec, 0xd5, 0x96, 0x64, 0xec, 0xd4, 0xb4, 0x09, 0xb7, 0xbe, 0xa4, 0x62, 0x84, 0x5e, 0xb5, 0x43,
+	0xba, 0xdb, 0xb1, 0x4d, 0x82, 0xa7, 0x50, 0xef, 0xc9, 0x2c, 0xe1, 0x48, 0xef, 0x43, 0x3d, 0xc5,
+	0x8c, 0xa7, 0xda, 0x78, 0xaa, 0xc6, 0x2e, 0xa3, 0x14, 0x6a, 0x29, 0x53, 0xa9, 0xb7, 0xd5, 0x21,
+	0xdd, 0x46, 0x6c, 0xe2, 0xe0, 0x35, 0x80, 0xa5, 0x92, 0x13, 0xd4, 0xf4, 0x25, 0xc0, 0xac, 0x58,
+	0xaa, 0x3c, 0xf2, 0x4f, 0xae, 0x4a, 0x44, 0xb0, 0x0f, 0xf7, 0xde, 0x4d, 0x51, 0x5e, 0xd8, 0x91,
+	0x2a, 0xc6, 0xcf, 0x53, 0x54, 0x3a, 0x78, 0x03, 0xcd, 0xf5, 0xb2, 0xca, 0xc5, 0x44, 0x21, 0x7d,
+	0x06, 0xb7, 0x07, 0xb6, 0xe4, 0x76, 0xed, 0x6f, 0xec, 0xb2, 0x80, 0x5b, 0x54, 0x68, 0x83, 0x53,
+	0x68, 0x99, 0x71, 0x6f, 0x99, 0xd2, 0x37, 0x6e, 0x8a, 0x65, 0x7f, 0x7c, 0xfd, 0x63, 0xb8, 0xbb,
+	0x72, 0x7a, 0x76, 0x73, 0x88, 0x9d, 0xf8, 0xce, 0xaa, 0xdc, 0x5f, 0x9e, 0xe4, 0x14, 0x1e, 0xfe,
+	0x76, 0xbc, 0x33, 0xfd, 0xbf, 0x37, 0x3a, 0x82, 0x07, 0x66, 0x7c, 0x9f, 0x4d, 0x12, 0x31, 0x1c,
+	0xf6, 0x91, 0x25, 0x28, 0xff, 0x62, 0x3e, 0x78, 0xe5, 0x9e, 0xbc, 0x01, 0x39, 0x4b, 0x8f, 0x60,
+	0x4f, 0x65, 0x7c, 0x82, 0xc9, 0x59, 0x6a, 0x1a, 0x06, 0x6e, 0xc4, 0x0d, 0x5b, 0xb4, 0xe2, 0xde,
+	0xf1, 0xd5, 0xdc, 0x27, 0xd7, 0x73, 0x9f, 0xfc, 0x9c, 0xfb, 0xe4, 0x72, 0xe1, 0x57, 0xae, 0x17,
+	0x7e, 0xe5, 0xdb, 0xc2, 0xaf, 0x7c, 0x7c, 0x82, 0xe7, 0x6c, 0x9c, 0x8f, 0x30, 0x14, 0x92, 0x97,
+	0x7e, 0x92, 0xe8, 0xbc, 0x9c, 0xe8, 0x8b, 0x1c, 0xd5, 0xa0, 0x6e, 0x3e, 0xeb, 0xa3, 0x5f, 0x01,
+	0x00, 0x00, 0xff, 0xff, 0xd8, 0x14, 0x6e, 0xa7, 0x83, 0x03, 0x00, 0x00,
 }
 
 func (m *SetChange) Marshal() (dAtA []byte, err error) {
@@ -368,6 +556,138 @@ func (m *SetChange) MarshalToSizedBuffer(dAtA []byte) (int, error) {
 	i = encodeVarintPast(dAtA, i, uint64(n1))
 	i--
 	dAtA[i] = 0xa
+	return len(dAtA) - i, nil
+}
+
+func (m *Bridge) Marshal() (dAtA []byte, err error) {
+	size := m.Size()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBuffer(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Bridge) MarshalTo(dAtA []byte) (int, error) {
+	size := m.Size()
+	return m.MarshalToSizedBuffer(dAtA[:size])
+}
+
+func (m *Bridge) MarshalToSizedBuffer(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if len(m.Hash) > 0 {
+		i -= len(m.Hash)
+		copy(dAtA[i:], m.Hash)
+		i = encodeVarintPast(dAtA, i, uint64(len(m.Hash)))
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.Height != 0 {
+		i = encodeVarintPast(dAtA, i, uint64(m.Height))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *BridgedSet) Marshal() (dAtA []byte, err error) {
+	size := m.Size()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBuffer(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *BridgedSet) MarshalTo(dAtA []byte) (int, error) {
+	size := m.Size()
+	return m.MarshalToSizedBuffer(dAtA[:size])
+}
+
+func (m *BridgedSet) MarshalToSizedBuffer(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if len(m.Validators) > 0 {
+		for iNdEx := len(m.Validators) - 1; iNdEx >= 0; iNdEx-- {
+			{
+				size, err := m.Validators[iNdEx].MarshalToSizedBuffer(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = encodeVarintPast(dAtA, i, uint64(size))
+			}
+			i--
+			dAtA[i] = 0xa
+		}
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *QueryBridgesRequest) Marshal() (dAtA []byte, err error) {
+	size := m.Size()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBuffer(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *QueryBridgesRequest) MarshalTo(dAtA []byte) (int, error) {
+	size := m.Size()
+	return m.MarshalToSizedBuffer(dAtA[:size])
+}
+
+func (m *QueryBridgesRequest) MarshalToSizedBuffer(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	return len(dAtA) - i, nil
+}
+
+func (m *QueryBridgesResponse) Marshal() (dAtA []byte, err error) {
+	size := m.Size()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBuffer(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *QueryBridgesResponse) MarshalTo(dAtA []byte) (int, error) {
+	size := m.Size()
+	return m.MarshalToSizedBuffer(dAtA[:size])
+}
+
+func (m *QueryBridgesResponse) MarshalToSizedBuffer(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if len(m.Bridges) > 0 {
+		for iNdEx := len(m.Bridges) - 1; iNdEx >= 0; iNdEx-- {
+			{
+				size, err := m.Bridges[iNdEx].MarshalToSizedBuffer(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = encodeVarintPast(dAtA, i, uint64(size))
+			}
+			i--
+			dAtA[i] = 0xa
+		}
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -528,6 +848,61 @@ func (m *SetChange) Size() (n int) {
 	}
 	if m.Whole {
 		n += 2
+	}
+	return n
+}
+
+func (m *Bridge) Size() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Height != 0 {
+		n += 1 + sovPast(uint64(m.Height))
+	}
+	l = len(m.Hash)
+	if l > 0 {
+		n += 1 + l + sovPast(uint64(l))
+	}
+	return n
+}
+
+func (m *BridgedSet) Size() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.Validators) > 0 {
+		for _, e := range m.Validators {
+			l = e.Size()
+			n += 1 + l + sovPast(uint64(l))
+		}
+	}
+	return n
+}
+
+func (m *QueryBridgesRequest) Size() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	return n
+}
+
+func (m *QueryBridgesResponse) Size() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.Bridges) > 0 {
+		for _, e := range m.Bridges {
+			l = e.Size()
+			n += 1 + l + sovPast(uint64(l))
+		}
 	}
 	return n
 }
@@ -710,6 +1085,327 @@ func (m *SetChange) Unmarshal(dAtA []byte) error {
 				}
 			}
 			m.Whole = bool(v != 0)
+		default:
+			iNdEx = preIndex
+			skippy, err := skipPast(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return ErrInvalidLengthPast
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Bridge) Unmarshal(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return ErrIntOverflowPast
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Bridge: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Bridge: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Height", wireType)
+			}
+			m.Height = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowPast
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Height |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Hash", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowPast
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return ErrInvalidLengthPast
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return ErrInvalidLengthPast
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Hash = append(m.Hash[:0], dAtA[iNdEx:postIndex]...)
+			if m.Hash == nil {
+				m.Hash = []byte{}
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := skipPast(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return ErrInvalidLengthPast
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *BridgedSet) Unmarshal(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return ErrIntOverflowPast
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: BridgedSet: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: BridgedSet: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Validators", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowPast
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return ErrInvalidLengthPast
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return ErrInvalidLengthPast
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Validators = append(m.Validators, Validator{})
+			if err := m.Validators[len(m.Validators)-1].Unmarshal(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := skipPast(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return ErrInvalidLengthPast
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *QueryBridgesRequest) Unmarshal(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return ErrIntOverflowPast
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: QueryBridgesRequest: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: QueryBridgesRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		default:
+			iNdEx = preIndex
+			skippy, err := skipPast(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return ErrInvalidLengthPast
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *QueryBridgesResponse) Unmarshal(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return ErrIntOverflowPast
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: QueryBridgesResponse: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: QueryBridgesResponse: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bridges", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowPast
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return ErrInvalidLengthPast
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return ErrInvalidLengthPast
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Bridges = append(m.Bridges, Bridge{})
+			if err := m.Bridges[len(m.Bridges)-1].Unmarshal(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := skipPast(dAtA[iNdEx:])

@@ -1162,7 +1162,7 @@ type MsgClient interface {
 	EditValidator(ctx context.Context, in *MsgEditValidator, opts ...grpc.CallOption) (*MsgEditValidatorResponse, error)
 	// Resign takes a listed or following validator out of the set, as soon as the chain can do without it.
 	Resign(ctx context.Context, in *MsgResign, opts ...grpc.CallOption) (*MsgResignResponse, error)
-	// KeepHandoff stores a handoff's header with its commit. Anyone may send it.
+	// KeepHandoff stores a handoff's or a bridge's header with its commit. Anyone may send it.
 	KeepHandoff(ctx context.Context, in *MsgKeepHandoff, opts ...grpc.CallOption) (*MsgKeepHandoffResponse, error)
 	// DoubleVote reports a validator that signed two conflicting votes. Anyone may send it.
 	DoubleVote(ctx context.Context, in *MsgDoubleVote, opts ...grpc.CallOption) (*MsgDoubleVoteResponse, error)
@@ -1295,7 +1295,7 @@ type MsgServer interface {
 	EditValidator(context.Context, *MsgEditValidator) (*MsgEditValidatorResponse, error)
 	// Resign takes a listed or following validator out of the set, as soon as the chain can do without it.
 	Resign(context.Context, *MsgResign) (*MsgResignResponse, error)
-	// KeepHandoff stores a handoff's header with its commit. Anyone may send it.
+	// KeepHandoff stores a handoff's or a bridge's header with its commit. Anyone may send it.
 	KeepHandoff(context.Context, *MsgKeepHandoff) (*MsgKeepHandoffResponse, error)
 	// DoubleVote reports a validator that signed two conflicting votes. Anyone may send it.
 	DoubleVote(context.Context, *MsgDoubleVote) (*MsgDoubleVoteResponse, error)

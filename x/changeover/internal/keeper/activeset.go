@@ -202,7 +202,8 @@ func (k *Keeper) activate(ctx sdk.Context, s situation, d decision) ([]abci.Vali
 	// Where any update could halt CometBFT, none is sent for the priorities' sake.
 	watched := scale > 1 && !errors.Is(s.current.lack, errOtherSet) && types.CheckSet(ctx, seated) == nil
 	repeated, err := k.followPriorities(ctx, given, seated, changes, watched)
-	if err := errors.Join(err, k.recordChange(ctx, given, seated), k.noteScale(ctx, ctx.BlockHeight()+updateDelay, scale, s.givenScale())); err != nil {
+	if err := errors.Join(err, k.recordChange(ctx, given, seated), k.recordBridge(ctx, given, seated),
+		k.noteScale(ctx, ctx.BlockHeight()+updateDelay, scale, s.givenScale())); err != nil {
 		return nil, err
 	}
 	if err := errors.Join(k.noteSeats(ctx, s.givenOwn(), changes, d), k.seatInfos(ctx, s, d), k.rememberLeavers(ctx, s, d)); err != nil {

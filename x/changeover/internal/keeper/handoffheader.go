@@ -10,13 +10,14 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
+	"example.org/changeover/x/changeover/internal/stored"
 	"example.org/changeover/x/changeover/types"
 )
 
 // gasPerSignature is the SDK's charge for the dearer kind of consensus key.
 const gasPerSignature = 1000
 
-// KeepHandoff stores a handoff's header with its commit. No light client can cross without them, a stock node prunes them, and ABCI
+// KeepHandoff stores a handoff's or a bridge's header with its commit. No light client can cross without them, a stock node prunes them, and ABCI
 // shows the module neither. Anyone may bring them, since the module knows that block's hash, and the set that signed it.
 func (k *Keeper) KeepHandoff(goCtx context.Context, msg *types.MsgKeepHandoff) (*types.MsgKeepHandoffResponse, error) {
 	ctx := sdk.UnwrapSDKContext(goCtx)
@@ -24,14 +25,11 @@ func (k *Keeper) KeepHandoff(goCtx context.Context, msg *types.MsgKeepHandoff) (
 	if err != nil {
 		return nil, err
 	}
-	history, err := k.History(ctx)
-	if err != nil {
+	switch wanted, err := k.wantsHeader(ctx, signed.Header); {
+	case err != nil:
 		return nil, err
-	}
-	if !slices.ContainsFunc(history, func(c types.Changeover) bool {
-		return c.HandoffHeight == signed.Height && bytes.Equal(c.HandoffHash, signed.Hash())
-	}) {
-		return nil, types.ErrHandoffHeader.Wrapf("block %d with the hash %s was no handoff", signed.Height, signed.Hash())
+	case !wanted:
+		return nil, types.ErrHandoffHeader.Wrapf("block %d with the hash %s was no handoff, and no bridge", signed.Height, signed.Hash())
 	}
 	members, err := k.pastSet(ctx, signed.Height, signed.ValidatorsHash)
 	if err != nil {
@@ -58,6 +56,17 @@ func (k *Keeper) KeepHandoff(goCtx context.Context, msg *types.MsgKeepHandoff) (
 		return nil, err
 	}
 	return &types.MsgKeepHandoffResponse{}, k.handoffHeaders.Set(ctx, signed.Height, canonical)
+}
+
+func (k *Keeper) wantsHeader(ctx context.Context, header *cmttypes.Header) (bool, error) {
+	bridge, err := stored.OrZero(k.bridges.Get(ctx, header.Height))
+	if err != nil || len(bridge.Hash) > 0 && bytes.Equal(bridge.Hash, header.Hash()) {
+		return err == nil, err
+	}
+	history, err := k.History(ctx)
+	return slices.ContainsFunc(history, func(c types.Changeover) bool {
+		return c.HandoffHeight == header.Height && bytes.Equal(c.HandoffHash, header.Hash())
+	}), err
 }
 
 // checkCommit checks every signature, and the address beside it, by which a light client finds the key.

@@ -109,9 +109,11 @@ type Keeper struct {
 	priorities  collections.Map[uint64, types.ProposerPriorities] // by height
 	unpunished  collections.Map[offenceKey, types.Offence]
 	former      collections.Map[[]byte, types.FormerSigner]
-	// These two are for light clients, and are not exported: a new genesis has other headers.
+	// These four are for light clients, and are not exported: a new genesis has other headers.
 	setChanges     collections.Map[int64, types.SetChange] // by the first height that the new set signs
-	handoffHeaders collections.Map[int64, []byte]
+	handoffHeaders collections.Map[int64, []byte]          // and those of bridges
+	bridges        collections.Map[int64, types.Bridge]
+	bridgedSet     collections.Item[types.BridgedSet]
 	// These are for evidence in transactions, of which a new genesis takes none from before its firstHeight.
 	reports       collections.Map[charge, types.Offence]
 	answered      collections.Map[charge, int64] // up to this height
@@ -183,6 +185,8 @@ func New(cfg Config) *Keeper {
 		former:          collections.NewMap(schema, collections.NewPrefix(94), "former_signers", collections.BytesKey, codec.CollValue[types.FormerSigner](cfg.Codec)),
 		setChanges:      collections.NewMap(schema, collections.NewPrefix(90), "set_changes", collections.Int64Key, codec.CollValue[types.SetChange](cfg.Codec)),
 		handoffHeaders:  collections.NewMap(schema, collections.NewPrefix(91), "handoff_headers", collections.Int64Key, collections.BytesValue),
+		bridges:         collections.NewMap(schema, collections.NewPrefix(130), "bridges", collections.Int64Key, codec.CollValue[types.Bridge](cfg.Codec)),
+		bridgedSet:      collections.NewItem(schema, collections.NewPrefix(131), "bridged_set", codec.CollValue[types.BridgedSet](cfg.Codec)),
 		reports:         collections.NewMap(schema, collections.NewPrefix(120), "reports", charges, codec.CollValue[types.Offence](cfg.Codec)),
 		answered:        collections.NewMap(schema, collections.NewPrefix(121), "answered", charges, collections.Int64Value),
 		doubleVotes:     collections.NewMap(schema, collections.NewPrefix(124), "double_votes", charges, collections.BytesValue),

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/hex"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -32,7 +33,9 @@ const (
 func (k *Keeper) recordChange(ctx sdk.Context, given, next handoff.Set) error {
 	undo, height := next.ChangesTo(given), ctx.BlockHeight()+updateDelay
 	if len(undo) == 0 && height%wholeEvery != 0 {
-		return nil
+		if begun, err := k.hasRecordBy(ctx, height); begun || err != nil { // the first record says from when the sets are known
+			return err
+		}
 	}
 	change := types.SetChange{Time: ctx.BlockTime(), Before: types.ValidatorsOf(given), Whole: true}
 	err := k.setChanges.Walk(ctx, new(collections.Range[int64]).StartInclusive(height-height%wholeEvery), func(int64, types.SetChange) (bool, error) {
@@ -63,7 +66,7 @@ func (k *Keeper) pruneChanges(ctx sdk.Context) error {
 	})
 	for _, height := range expired {
 		if err == nil {
-			err = k.setChanges.Remove(ctx, height)
+			err = errors.Join(k.setChanges.Remove(ctx, height), k.removeBridge(ctx, height-1))
 		}
 	}
 	return err
@@ -76,6 +79,21 @@ func (k *Keeper) pastSet(ctx sdk.Context, height int64, hash []byte) (handoff.Se
 		return nil, types.ErrNotKept.Wrapf("no set with the hash %X at height %d", hash, height)
 	}
 	return set, err
+}
+
+// recordedSet needs no hash, and so answers only for the heights that the records cover.
+func (k *Keeper) recordedSet(ctx sdk.Context, height int64) (handoff.Set, error) {
+	if height > ctx.BlockHeight()+updateDelay {
+		return nil, types.ErrNotKept.Wrapf("the set at height %d is not yet known", height)
+	}
+	recorded, err := k.hasRecordBy(ctx, height+1) // a record is of the set before it too
+	if err != nil {
+		return nil, err
+	}
+	if !recorded {
+		return nil, types.ErrNotKept.Wrapf("no record of the set at height %d", height)
+	}
+	return k.setAt(ctx, height)
 }
 
 // hasRecordBy reports whether [Keeper.setAt] is certain of a height.
@@ -131,9 +149,14 @@ func (k *Keeper) setAt(ctx sdk.Context, height int64) (handoff.Set, error) {
 func (q queries) PastValidators(ctx context.Context, request *types.QueryPastValidatorsRequest) (*types.QueryPastValidatorsResponse, error) {
 	hash, err := hex.DecodeString(request.GetValidatorsHash())
 	if err != nil || request.GetHeight() < 1 {
-		return nil, status.Error(codes.InvalidArgument, "give a height, and the validators_hash of its header in hex")
+		return nil, status.Error(codes.InvalidArgument, "give a height and, if you have it, the validators_hash of its header in hex")
 	}
-	set, err := q.pastSet(sdk.UnwrapSDKContext(ctx), request.Height, hash)
+	var set handoff.Set
+	if len(hash) == 0 {
+		set, err = q.recordedSet(sdk.UnwrapSDKContext(ctx), request.Height)
+	} else {
+		set, err = q.pastSet(sdk.UnwrapSDKContext(ctx), request.Height, hash)
+	}
 	if err != nil {
 		return nil, err
 	}
