@@ -21,6 +21,7 @@ import (
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	records "example.org/changeover/internal/larkspur/x/records/types"
+	"example.org/changeover/internal/testing/knownbug"
 	"example.org/changeover/internal/testing/testport"
 	"example.org/changeover/internal/testing/testsigner"
 	"example.org/changeover/x/changeover/types"
@@ -256,6 +257,16 @@ func limitBlocksTo(t *testing.T, nodes []*process, payments int64) {
 
 // The heir has pruned the handoff, and the old validator has gone.
 func TestALateClientCrossesAHandoffThatEveryStockNodeHasPruned(t *testing.T) {
+	crossAPrunedHandoff(t, true)
+}
+
+func TestALateClientCrossesAPrunedHandoffAtWhichNoCourierRan(t *testing.T) {
+	if !knownbug.Open(t, "B115", "without one that is pruned") {
+		crossAPrunedHandoff(t, false)
+	}
+}
+
+func crossAPrunedHandoff(t *testing.T, courier bool) {
 	nodes := newNetwork(t, 1, 1)
 	old, heir := nodes[0], nodes[1]
 	beginWithAPlan(t, nodes, 1, []types.ListedValidator{heir.listing(10)}, types.Rules{})
@@ -269,7 +280,9 @@ func TestALateClientCrossesAHandoffThatEveryStockNodeHasPruned(t *testing.T) {
 	last, err := old.Commit(t.Context(), &handoff)
 	require.NoError(t, err)
 	old.stop()
-	heir.save(larkspurtest.Tx(t, people, 1, 0, must(types.NewMsgKeepHandoff(people.Address(1).String(), &last.SignedHeader))))
+	if courier {
+		heir.save(larkspurtest.Tx(t, people, 1, 0, must(types.NewMsgKeepHandoff(people.Address(1).String(), &last.SignedHeader))))
+	}
 	heir.await("prune the handoff", func() bool {
 		_, err := heir.Validators(t.Context(), new(handoff+1), nil, nil)
 		return err != nil && strings.Contains(err.Error(), "is not available")
@@ -283,6 +296,10 @@ func TestALateClientCrossesAHandoffThatEveryStockNodeHasPruned(t *testing.T) {
 	tip, err := chain.Tip(t.Context())
 	require.NoError(t, err)
 	require.False(t, trust.Reaches(tip))
+	path, err := ibcclient.FindPath(t.Context(), chain, trust, tip, ibcclient.Bisect)
+	require.NoError(t, err)
+	require.Len(t, path, 2)
+	require.Equal(t, trust.Next.Hash(), must(chain.RecordedValidators(t.Context(), 2)).Hash())
 
 	kept, err := chain.LightBlock(t.Context(), handoff)
 	require.NoError(t, err)

@@ -1,8 +1,10 @@
 package ibcclient
 
 import (
+	"bytes"
 	"context"
 	"encoding/hex"
+	"errors"
 	"sort"
 	"strings"
 
@@ -14,12 +16,21 @@ import (
 	"example.org/changeover/x/changeover/types"
 )
 
-// A stock node has no header or set from before it joined, or that it has pruned. But x/changeover keeps past sets, and each handoff's header.
+// A stock node has no header or set from before it joined, or that it has pruned. But x/changeover keeps past sets, and each [Landmark]'s header.
 // They are checked as any others are.
 
-// lacksHeight goes by CometBFT's words.
-func lacksHeight(err error) bool {
-	return err != nil && (strings.Contains(err.Error(), "is not available, lowest height") || strings.Contains(err.Error(), "could not find validator set for height"))
+// RecordedValidators is the set that signs at height, on an endpoint's word, for a caller that has no header to give its hash.
+func (c *Chain) RecordedValidators(ctx context.Context, height int64) (*cmttypes.ValidatorSet, error) {
+	reply, err := types.NewQueryClient(c).PastValidators(ctx, &types.QueryPastValidatorsRequest{Height: height})
+	if err != nil {
+		return nil, err
+	}
+	return SetOf(reply)
+}
+
+// LacksHeight reports whether an endpoint has pruned a height, or joined after it. It goes by CometBFT's words.
+func LacksHeight(err error) bool {
+	return err != nil && (strings.Contains(err.Error(), " is not available") || strings.Contains(err.Error(), "could not find validator set for height"))
 }
 
 func askModule(ctx context.Context, rpc *rpchttp.HTTP, method string, request, reply proto.Message) bool {
@@ -48,18 +59,30 @@ func keptHeader(ctx context.Context, rpc *rpchttp.HTTP, height int64) *cmttypes.
 func keptSet(ctx context.Context, rpc *rpchttp.HTTP, height int64, hash []byte) *cmttypes.ValidatorSet {
 	var reply types.QueryPastValidatorsResponse
 	request := &types.QueryPastValidatorsRequest{Height: height, ValidatorsHash: hex.EncodeToString(hash)}
-	if !askModule(ctx, rpc, "PastValidators", request, &reply) || len(reply.Validators) > cmttypes.MaxVotesCount {
+	if !askModule(ctx, rpc, "PastValidators", request, &reply) {
 		return nil
+	}
+	set, err := SetOf(&reply)
+	if err != nil || !bytes.Equal(set.Hash(), hash) {
+		return nil
+	}
+	return set
+}
+
+// SetOf reads an untrusted answer of the module's.
+func SetOf(reply *types.QueryPastValidatorsResponse) (_ *cmttypes.ValidatorSet, err error) {
+	defer admit.Recover(&err)
+	if len(reply.Validators) > cmttypes.MaxVotesCount {
+		return nil, errors.New("too many validators")
 	}
 	members := make([]*cmttypes.Validator, len(reply.Validators))
 	for i, v := range reply.Validators {
 		key, err := v.PubKey.Parse()
 		if err != nil {
-			return nil
+			return nil, err
 		}
 		members[i] = cmttypes.NewValidator(key, v.Power)
 	}
 	sort.Sort(cmttypes.ValidatorsByVotingPower(members))
-	set, _ := checkedSet(members, hash)
-	return set
+	return admittedSet(members)
 }

@@ -71,7 +71,7 @@ func signedHeader(ctx context.Context, rpc *rpchttp.HTTP, height *int64) (*cmtty
 	if err == nil {
 		return &result.SignedHeader, nil
 	}
-	if height != nil && lacksHeight(err) {
+	if height != nil && LacksHeight(err) {
 		if kept := keptHeader(ctx, rpc, *height); kept != nil {
 			return kept, nil
 		}
@@ -94,7 +94,7 @@ func (c *Chain) validators(ctx context.Context, rpc *rpchttp.HTTP, height int64,
 	var members []*cmttypes.Validator
 	for page, perPage := 1, 100; ; page++ {
 		result, err := rpc.Validators(ctx, &height, &page, &perPage)
-		if lacksHeight(err) {
+		if LacksHeight(err) {
 			if kept := keptSet(ctx, rpc, height, hash); kept != nil {
 				c.sets.Add(string(hash), kept)
 				return kept, nil
@@ -116,9 +116,17 @@ func (c *Chain) validators(ctx context.Context, rpc *rpchttp.HTTP, height int64,
 	return set, nil
 }
 
-// checkedSet builds a set from an untrusted list. The hash covers only keys and powers, so nothing
-// else is taken from the list.
+// checkedSet builds a set from an untrusted list, which must have the given hash.
 func checkedSet(untrusted []*cmttypes.Validator, hash []byte) (*cmttypes.ValidatorSet, error) {
+	set, err := admittedSet(untrusted)
+	if err == nil && !bytes.Equal(set.Hash(), hash) {
+		return nil, fmt.Errorf("the set hashes to %X, not %X", set.Hash(), hash)
+	}
+	return set, err
+}
+
+// admittedSet takes only keys and powers from the list, since a set's hash covers nothing else.
+func admittedSet(untrusted []*cmttypes.Validator) (*cmttypes.ValidatorSet, error) {
 	if err := admit.Validators(untrusted); err != nil {
 		return nil, err
 	}
@@ -131,12 +139,5 @@ func checkedSet(untrusted []*cmttypes.Validator, hash []byte) (*cmttypes.Validat
 		total += v.VotingPower
 		members[i] = cmttypes.NewValidator(v.PubKey, v.VotingPower)
 	}
-	set, err := cmttypes.ValidatorSetFromExistingValidators(members)
-	if err != nil {
-		return nil, err
-	}
-	if !bytes.Equal(set.Hash(), hash) {
-		return nil, fmt.Errorf("the set hashes to %X, not %X", set.Hash(), hash)
-	}
-	return set, nil
+	return cmttypes.ValidatorSetFromExistingValidators(members)
 }

@@ -31,10 +31,14 @@ var ErrNoPath = errors.New("the client cannot trust the header")
 // A search from their end will get further.
 var ErrLongPath = fmt.Errorf("%w yet", ErrNoPath)
 
+// ErrPruned is an [ErrNoPath] that a header which no endpoint has might have mended.
+var ErrPruned = fmt.Errorf("%w without one that is pruned", ErrNoPath)
+
 // Source serves one chain's light blocks. [Chain] is one.
 type Source interface {
 	LightBlock(ctx context.Context, height int64) (*cmttypes.LightBlock, error)
 	Validators(ctx context.Context, height int64, hash []byte) (*cmttypes.ValidatorSet, error)
+	Landmarks(ctx context.Context) ([]Landmark, error) // by height
 }
 
 // Trust is what a light client believes after accepting a header.
@@ -75,8 +79,10 @@ func Beyond(ctx context.Context, source Source, handoff int64, tip *cmttypes.Lig
 
 // FindPath returns the hops that take a client to target, the last of which ends there. Each goes
 // as far as it can, so across a total change of validators the path is the handoff block and target.
+// It tries the source's landmarks first, and goes round the heights that the source has pruned.
 func FindPath(ctx context.Context, source Source, from Trust, target *cmttypes.LightBlock, style Style) ([]Hop, error) {
 	var path []Hop
+	search := pivotSearch{source: source}
 	for found := 0; !from.Reaches(target); found++ {
 		if style == Skip {
 			return nil, fmt.Errorf("%w: from height %d to %d", ErrNoPath, from.Height, target.Height)
@@ -85,7 +91,7 @@ func FindPath(ctx context.Context, source Source, from Trust, target *cmttypes.L
 			return path, unfinished(from, target)
 		}
 		var next *cmttypes.ValidatorSet
-		pivot, err := farthest(ctx, source, from, target.Height)
+		pivot, err := search.farthest(ctx, from, target.Height)
 		if err == nil {
 			next, err = source.Validators(ctx, pivot.Height+1, pivot.NextValidatorsHash)
 		}
@@ -106,25 +112,4 @@ func FindPath(ctx context.Context, source Source, from Trust, target *cmttypes.L
 
 func unfinished(reached Trust, target *cmttypes.LightBlock) error {
 	return fmt.Errorf("%w: the search got only to height %d of %d", ErrLongPath, reached.Height, target.Height)
-}
-
-// farthest bisects for a block that can be reached while the one after it cannot.
-func farthest(ctx context.Context, source Source, from Trust, unreachable int64) (*cmttypes.LightBlock, error) {
-	var best *cmttypes.LightBlock
-	for reached := from.Height; unreachable-reached > 1; {
-		middle := reached + (unreachable-reached)/2
-		block, err := source.LightBlock(ctx, middle)
-		if err != nil {
-			return nil, fmt.Errorf("bisecting from height %d: %w", from.Height, err)
-		}
-		if from.Reaches(block) {
-			best, reached = block, middle
-		} else {
-			unreachable = middle
-		}
-	}
-	if best == nil {
-		return nil, fmt.Errorf("%w: no block follows from height %d", ErrNoPath, from.Height)
-	}
-	return best, nil
 }

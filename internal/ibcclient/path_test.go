@@ -60,6 +60,8 @@ func (h *history) LightBlock(_ context.Context, height int64) (*cmttypes.LightBl
 	return &cmttypes.LightBlock{SignedHeader: &cmttypes.SignedHeader{Header: header, Commit: commit}, ValidatorSet: set}, nil
 }
 
+func (h *history) Landmarks(context.Context) ([]Landmark, error) { return nil, nil }
+
 func (h *history) path(from, to int64, level cmtmath.Fraction, style Style) ([]Hop, error) {
 	next, _ := h.set(from + 1)
 	target, err := h.LightBlock(context.Background(), to)

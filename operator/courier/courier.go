@@ -92,7 +92,7 @@ func (c *Courier) assignTasks(cfg Config, chain *host, others []*host) error {
 	c.treasury = newTreasury(cfg.SpendingFile, chain.chain.ID(), c.statusBoard)
 	c.tasks = append(c.tasks, tips.run, c.treasury.run, func(ctx context.Context) { watchSeasons(ctx, chain.chain, c.treasury.seasons) })
 	keeping := c.treasury.dutySender(chain, chain.chain, "keeping the handoff's header", refreshGas)
-	c.tasks = append(c.tasks, (&headerKeeper{chain, keeping, tips, c.statusBoard, map[string]bool{}}).run)
+	c.tasks = append(c.tasks, newHeaderKeeper(chain.chain, keeping, tips, c.statusBoard).run)
 	for _, h := range append([]*host{chain}, others...) {
 		h.funds.keepIn(c.treasury.book, h.chain.ID()+": "+h.sender.Address())
 		h.checkpoints.keepIn(c.treasury.book, h.chain.ID(), h.config.Trust)

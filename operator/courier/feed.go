@@ -116,7 +116,7 @@ func (f *feed) poll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	next := view{tip: tip, handoffs: last.handoffs, endpoint: f.chain.Preferred()}
+	next := view{tip: tip, handoffs: last.handoffs, pruned: last.pruned, endpoint: f.chain.Preferred()}
 	// Without the history a handoff is still found, by bisection and a block later.
 	err = f.findHandoffs(ctx, &next)
 	if last.tip == nil || tip.Height != last.tip.Height {
@@ -168,7 +168,9 @@ func (f *feed) findHandoffs(ctx context.Context, v *view) error {
 				break
 			}
 			if block, err = f.chain.LightBlock(pace.As(ctx, pace.Vital), height); err != nil {
-				f.missing[height] = time.Now()
+				if f.missing[height] = time.Now(); ibcclient.LacksHeight(err) {
+					v.pruned = max(v.pruned, height)
+				}
 				continue
 			}
 		}

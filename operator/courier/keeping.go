@@ -1,9 +1,12 @@
 package courier
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
-	"strings"
+	"fmt"
+	"slices"
 	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
@@ -13,72 +16,128 @@ import (
 	"example.org/changeover/x/changeover/types"
 )
 
-// keepAgainAfter is the pause after a failure. A stock node keeps a block for far longer.
-const keepAgainAfter = 5 * time.Second
+const (
+	// keepEvery is the pause between rounds while a header is missing. A stock node keeps a block for far longer.
+	keepEvery = 2 * time.Second
+	// slowestKeeping is the longest pause between two tries for one header.
+	slowestKeeping = 10 * time.Minute
+	// keptWithin is how long a header may be missing before that is a risk.
+	keptWithin = 30 * time.Second
+)
 
-// headerKeeper gives the chain each handoff's header to keep in its state, if its nodes have no archive.
-// Then any courier can take a client across later, from any node.
+// headerKeeper gives the chain the header of each handoff and bridge to keep in its state. Then any courier can take a client
+// across later, from any node. It is done with a header only when every endpoint has returned it, so no endpoint can end the work.
 type headerKeeper struct {
-	chain       *host
-	sender      *dutySender
-	feed        *feed
-	statusBoard *statusBoard
-	safe        map[string]bool // by the header's hash
+	chain   *ibcclient.Chain
+	sender  *dutySender
+	feed    *feed
+	line    *line
+	ledgers []*headerLedger // one for each endpoint
 }
 
+func newHeaderKeeper(chain *ibcclient.Chain, sender *dutySender, feed *feed, statusBoard *statusBoard) *headerKeeper {
+	k := &headerKeeper{chain: chain, sender: sender, feed: feed, line: statusBoard.line(chain.ID(), "kept headers")}
+	for range chain.Endpoints() {
+		k.ledgers = append(k.ledgers, &headerLedger{chain: chain})
+	}
+	return k
+}
+
+// run looks again soon after any change of the set, and otherwise now and then, since the feed's endpoint may hide a change.
 func (k *headerKeeper) run(ctx context.Context) {
-	k.feed.each(ctx, func(v view) {
-		for _, handoff := range v.handoffs {
-			hash := handoff.Hash().String()
-			if k.safe[hash] || handoff.Height == v.tip.Height { // the next block has the fullest commit
-				continue
+	var set []byte
+	var changed, looked time.Time
+	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
+		pause = keepEvery
+		if v, _ := k.feed.latest(); v.tip != nil && !bytes.Equal(set, v.tip.ValidatorsHash) {
+			set, changed = v.tip.ValidatorsHash, time.Now()
+		}
+		if !looked.After(changed.Add(keepEvery)) || time.Since(looked) > surveyEvery || slices.ContainsFunc(k.ledgers, (*headerLedger).hasWorkDue) {
+			looked = time.Now()
+			if k.round(ctx) {
+				pause = idlePoll
 			}
-			err := k.keep(ctx, handoff)
-			if k.safe[hash] = err == nil; err != nil && ctx.Err() == nil {
-				k.statusBoard.log.Warn("the chain has not kept a handoff's header", "height", handoff.Height, "err", err)
-				wait.Sleep(ctx, keepAgainAfter)
+			if ctx.Err() == nil {
+				k.line.report(k.risk())
 			}
 		}
-	})
+	}
 }
 
-func (k *headerKeeper) keep(ctx context.Context, handoff *cmttypes.LightBlock) error {
-	ctx, end := step(ctx, k.sender)
-	defer end()
+// round sends one header at most, since that outdates what the endpoints have said.
+func (k *headerKeeper) round(ctx context.Context) (sent bool) {
+	due := fromEachEndpoint(ctx, k.chain, func(ctx context.Context) (*unkeptHeader, error) {
+		endpoint, _ := k.chain.Chosen(ctx)
+		return k.ledgers[endpoint].firstDue(ctx)
+	})
+	if due = slices.DeleteFunc(due, func(h *unkeptHeader) bool { return h == nil }); len(due) == 0 {
+		return false
+	}
+	// Each endpoint has its turn, or one could keep the others' headers waiting with ones that it makes up.
+	h := slices.MinFunc(due, func(a, b *unkeptHeader) int { return a.ledger.served.Compare(b.ledger.served) })
+	h.ledger.served = time.Now()
+	err := k.keep(ctx, h)
+	h.failure = cmp.Or(err, errNotShown)
+	return err == nil
+}
+
+func (k *headerKeeper) risk() Risk {
+	for endpoint, ledger := range k.ledgers {
+		if h := ledger.overdue(); h != nil {
+			return riskOf(fmt.Errorf("%s does not show the header at %d as kept: %w", k.chain.EndpointName(endpoint), h.Height, h.failure))
+		}
+	}
+	return Risk{}
+}
+
+var errNotShown = errors.New("it was sent, and said to be in a block")
+
+// keep tries again ever more slowly once it has paid, or found the header pruned. A refusal is free.
+func (k *headerKeeper) keep(ctx context.Context, h *unkeptHeader) error {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	if !k.needsKeeping(ctx, handoff) {
-		return nil
+	block, err := k.fetch(ctx, h)
+	simulated := false
+	if err == nil {
+		err = k.send(ibcclient.WithReview(ctx, func(ibcclient.Trial) error { simulated = true; return nil }), h, block)
 	}
-	block, err := k.chain.chain.LightBlock(ctx, handoff.Height)
-	if err != nil {
-		return err
+	h.notBefore = time.Now().Add(2 * keepEvery) // which leaves a round for another header
+	if cause := riskOf(err).Cause; block == nil || simulated && cause != Rationed && cause != NoFunds {
+		h.pause = min(2*max(h.pause, keepEvery), slowestKeeping)
+		h.notBefore = time.Now().Add(h.pause)
 	}
-	msg, err := types.NewMsgKeepHandoff(k.sender.Address(), block.SignedHeader)
-	if err != nil {
-		return err
-	}
-	switch _, err = k.sender.Submit(ctx, msg); {
-	case err == nil:
-		k.statusBoard.log.Info("gave the chain a handoff's header to keep", "height", handoff.Height)
-	case isHopeless(err):
-		return nil
+	if h.tries++; h.tries%doubtAfter == 0 && block != nil {
+		k.chain.Rotate() // the endpoint that takes our transactions may be dropping them
 	}
 	return err
 }
 
-// needsKeeping is false if an archive or the state has the header, or the module is of a release that keeps none.
-func (k *headerKeeper) needsKeeping(ctx context.Context, handoff *cmttypes.LightBlock) bool {
-	if _, err := k.chain.chain.Handoff(ctx, handoff.Hash()); err == nil {
-		return false
+// fetch turns to the other endpoints if the one that misses the header has pruned it.
+func (k *headerKeeper) fetch(ctx context.Context, h *unkeptHeader) (*cmttypes.LightBlock, error) {
+	if h.copy != nil {
+		return h.copy, nil
 	}
-	_, err := types.NewQueryClient(k.chain.chain).HandoffHeader(ctx, &types.QueryHandoffHeaderRequest{Height: handoff.Height})
-	return err != nil && !lacksModule(err)
+	copies := fromEachEndpoint(ctx, k.chain, func(ctx context.Context) (*cmttypes.LightBlock, error) { return h.fetch(ctx, k.chain) })
+	if len(copies) == 0 {
+		return nil, fmt.Errorf("%w: %w", ibcclient.ErrPruned, h.noCopy)
+	}
+	return slices.MaxFunc(copies, func(a, b *cmttypes.LightBlock) int { return cmp.Compare(powerOf(a, a.Commit), powerOf(b, b.Commit)) }), nil
 }
 
-// isHopeless reports whether another courier was first, or the handoff is older than any set that the chain keeps.
-// A simulation's refusal has only its words.
-func isHopeless(err error) bool {
-	refusal, refused := errors.AsType[*ibcclient.Refusal](err)
-	return refused && (strings.Contains(refusal.Log, types.ErrHandoffHeader.Error()) || strings.Contains(refusal.Log, types.ErrNotKept.Error()))
+func (k *headerKeeper) send(ctx context.Context, h *unkeptHeader, block *cmttypes.LightBlock) error {
+	msg, err := types.NewMsgKeepHandoff(k.sender.Address(), block.SignedHeader)
+	if err != nil {
+		return err
+	}
+	what := "bridge"
+	if h.Handoff { // anyone with stake can cause bridges, so they have no last resort
+		var end context.CancelFunc
+		ctx, end = step(ctx, k.sender)
+		defer end()
+		what = "handoff"
+	}
+	if _, err = k.sender.Submit(ctx, msg); err == nil {
+		k.line.log.Info("gave the chain a "+what+"'s header to keep", "height", h.Height)
+	}
+	return err
 }

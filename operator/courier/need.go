@@ -19,6 +19,8 @@ const (
 	needHandoff need = "handoff"
 	// needBeyond: the client is at a handoff header, from which not every relayer can go on.
 	needBeyond need = "beyond"
+	// needBypass: the client cannot be given a handoff header, but can skip to the tip, perhaps only until an overlap ends.
+	needBypass need = "bypass"
 	// needBridge: so much has changed since the client's height that it would refuse the tip.
 	needBridge need = "churn"
 	// needRefresh: nobody has updated the client for so long that it is heading for expiry.
@@ -32,6 +34,7 @@ type view struct {
 	tip      *cmttypes.LightBlock
 	handoffs []*cmttypes.LightBlock // oldest first
 	imminent bool                   // a handoff height is said to be published and not yet reached, which is only a reason to look more often
+	pruned   int64                  // the last handoff height whose header, or the way to it, no endpoint has
 	endpoint uint32                 // that gave the tip
 }
 
@@ -77,6 +80,8 @@ func decide(s standing, v view, now time.Time, maxAge time.Duration) (need, *cmt
 		return needRefresh, v.tip
 	case slices.ContainsFunc(v.handoffs, func(h *cmttypes.LightBlock) bool { return h.Height == s.trust.Height }):
 		return needBeyond, v.tip
+	case s.trust.Height < v.pruned && s.canSkipTo(v.tip):
+		return needBypass, v.tip
 	case s.canSkipTo(v.tip):
 		return needNothing, nil
 	}
@@ -84,7 +89,7 @@ func decide(s standing, v view, now time.Time, maxAge time.Duration) (need, *cmt
 }
 
 // endsAtTip reports whether the need is for a recent header, rather than for particular ones.
-func (n need) endsAtTip() bool { return n == needRefresh || n == needUpgrade }
+func (n need) endsAtTip() bool { return n == needRefresh || n == needUpgrade || n == needBypass }
 
 // worthPaying is the part of a path that meets the need. A bridge leaves out the last hop, which
 // any relayer can now make when it has a packet to carry.

@@ -58,6 +58,8 @@ func TestDecide(t *testing.T) {
 		{name: "the first of two handoffs", client: old.trustedAt(10, oneThird), view: after(tip(old, 90), handoff, back), need: needHandoff, target: 50},
 		{name: "the second of two handoffs", client: provider.trustedAt(50, oneThird), view: after(tip(old, 90), handoff, back), need: needHandoff, target: 70},
 		{name: "a handoff that the history hides", client: old.trustedAt(10, oneThird), view: tip(provider, 51), need: needBridge, target: 51},
+		{name: "L is pruned, and the old set still signs", client: old.trustedAt(10, oneThird), view: view{tip: twoStay.block(60, twoStay), pruned: 50}, need: needBypass, target: 60},
+		{name: "L is pruned, and passed", client: old.trustedAt(55, oneThird), view: view{tip: twoStay.block(60, twoStay), pruned: 50}},
 
 		{name: "just short of the age", client: old.trustedAt(10, oneThird), view: tip(old, 509)},
 		{name: "of age", client: old.trustedAt(10, oneThird), view: tip(old, 510), need: needRefresh, target: 510},
@@ -87,6 +89,8 @@ func (h history) LightBlock(_ context.Context, height int64) (*cmttypes.LightBlo
 func (h history) Validators(_ context.Context, height int64, _ []byte) (*cmttypes.ValidatorSet, error) {
 	return h[height-1].ValidatorSet, nil
 }
+
+func (history) Landmarks(context.Context) ([]ibcclient.Landmark, error) { return nil, nil }
 
 func drawHistory(t *rapid.T) history {
 	name := rapid.Custom(func(t *rapid.T) string { return fmt.Sprint("v", rapid.IntRange(0, 9).Draw(t, "name")) })

@@ -153,6 +153,9 @@ func (k *clientUpdater) tend(ctx context.Context, v view) error {
 	if err != nil { // a path that has no end yet may lead to a forged block, too
 		k.feed.doubt(v)
 	}
+	if len(path.msgs) == 0 && err != nil && need == needHandoff {
+		need, path = k.pathAround(ctx, v.tip, target.Height, err)
+	}
 	if len(path.msgs) == 0 {
 		return err
 	}
@@ -213,7 +216,11 @@ func (k *clientUpdater) findPath(ctx context.Context, need need, target *cmttype
 		if err != nil {
 			return path{}, err
 		}
-		if need, target = k.decide(view{tip: newest}); need == needNothing {
+		recent := view{tip: newest}
+		if need == needBypass {
+			recent.pruned = target.Height
+		}
+		if need, target = k.decide(recent); need == needNothing {
 			return path{}, nil
 		}
 	}
@@ -229,6 +236,22 @@ func (k *clientUpdater) findPath(ctx context.Context, need need, target *cmttype
 		found = path{append(found.msgs, msg), hop.To.Height}
 	}
 	return found, unfinished
+}
+
+// pathAround keeps a client that cannot be led to a handoff from expiring, if it can do without that header.
+// The handoff may be forged, so it is no reason to pay unless the way to it is pruned.
+func (k *clientUpdater) pathAround(ctx context.Context, tip *cmttypes.LightBlock, handoff int64, failure error) (need, path) {
+	rest := view{tip: tip}
+	if errors.Is(failure, ibcclient.ErrPruned) {
+		rest.pruned = handoff
+	}
+	need, target := k.decide(rest)
+	// A search for the tip would fail as that one did, and as slowly, unless it was for want of a pruned header.
+	if need == needNothing || rest.pruned == 0 && !k.standing.canSkipTo(tip) {
+		return needNothing, path{}
+	}
+	found, _ := k.findPath(ctx, need, target)
+	return need, found
 }
 
 func (k *clientUpdater) update(ctx context.Context, need need, path path, charge ibcclient.Review) error {

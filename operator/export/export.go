@@ -22,6 +22,12 @@ var ErrNoChange = errors.New("the header changes no validator")
 // ErrNotBeyond is of an export that is sound as far as the handoff, and lacks only what comes after.
 var ErrNotBeyond = errors.New("the export stops at the handoff")
 
+// Source serves a chain's light blocks, and its sets without them. [ibcclient.Chain] is one.
+type Source interface {
+	ibcclient.Source
+	RecordedValidators(ctx context.Context, height int64) (*cmttypes.ValidatorSet, error)
+}
+
 // A Handoff is the last header that an old set signed, with its commit and both sets.
 type Handoff struct {
 	Hash         cmtbytes.HexBytes      `json:"hash"`
@@ -68,10 +74,14 @@ func Fetch(ctx context.Context, source ibcclient.Source, height int64) (*Handoff
 
 // Complete adds the block after the handoff, if that can be had. Then, for a client whose newest height is trusted, it adds
 // the updates to the handoff and [ibcclient.Beyond]. Two do, unless the set has changed too much since then. Zero means no client.
-func (h *Handoff) Complete(ctx context.Context, source ibcclient.Source, tip *cmttypes.LightBlock, trusted int64, level cmtmath.Fraction) error {
+func (h *Handoff) Complete(ctx context.Context, source Source, tip *cmttypes.LightBlock, trusted int64, level cmtmath.Fraction) error {
 	last := &cmttypes.LightBlock{SignedHeader: h.SignedHeader, ValidatorSet: h.Old}
 	if trusted > 0 && trusted < last.Height {
-		if err := h.addUpdates(ctx, source, trusted, level, last); err != nil {
+		next, err := trustedSet(ctx, source, trusted)
+		if err == nil {
+			err = h.addUpdates(ctx, source, ibcclient.Trust{Height: trusted, Next: next, Level: level}, last)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -100,19 +110,24 @@ func (h *Handoff) addBeyond(ctx context.Context, source ibcclient.Source, tip *c
 	if !forClient {
 		return nil
 	}
-	return h.addUpdates(ctx, source, last.Height, level, beyond)
+	return h.addUpdates(ctx, source, ibcclient.Trust{Height: last.Height, Next: h.New, Level: level}, beyond)
 }
 
-func (h *Handoff) addUpdates(ctx context.Context, source ibcclient.Source, trusted int64, level cmtmath.Fraction, target *cmttypes.LightBlock) error {
+// trustedSet is what a client trusts once it has accepted a height. If that header is pruned, nothing here can check the set, but the client will.
+func trustedSet(ctx context.Context, source Source, trusted int64) (*cmttypes.ValidatorSet, error) {
 	start, err := source.LightBlock(ctx, trusted)
-	if err != nil {
-		return err
+	if err == nil {
+		return source.Validators(ctx, trusted+1, start.NextValidatorsHash)
 	}
-	next, err := source.Validators(ctx, trusted+1, start.NextValidatorsHash)
-	if err != nil {
-		return err
+	set, unrecorded := source.RecordedValidators(ctx, trusted+1)
+	if unrecorded != nil {
+		return nil, errors.Join(err, unrecorded)
 	}
-	path, err := ibcclient.FindPath(ctx, source, ibcclient.Trust{Height: trusted, Next: next, Level: level}, target, ibcclient.Bisect)
+	return set, nil
+}
+
+func (h *Handoff) addUpdates(ctx context.Context, source ibcclient.Source, from ibcclient.Trust, target *cmttypes.LightBlock) error {
+	path, err := ibcclient.FindPath(ctx, source, from, target, ibcclient.Bisect)
 	if err != nil {
 		return err
 	}

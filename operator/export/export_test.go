@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/cometbft/cometbft/light"
@@ -57,7 +58,7 @@ func TestTheUpdatesTakeAClientAcrossAnEarlierChangeOfSetToo(t *testing.T) {
 
 // pruned lacks one header, as a stock node lacks all old ones but the handoff's.
 type pruned struct {
-	ibcclient.Source
+	Source
 	height int64
 }
 
@@ -68,6 +69,53 @@ func (p pruned) LightBlock(ctx context.Context, height int64) (*cmttypes.LightBl
 	return p.Source.LightBlock(ctx, height)
 }
 
+// recording has the module's records of the sets, and like a node that joined late, nothing else from before a height.
+type recording struct {
+	*ibcclient.Chain
+	joined int64
+	kept   []int64
+}
+
+func (r recording) LightBlock(ctx context.Context, height int64) (*cmttypes.LightBlock, error) {
+	if height < r.joined && !slices.Contains(r.kept, height) {
+		return nil, fmt.Errorf("height %d is not available, lowest height is %d", height, r.joined)
+	}
+	return r.Chain.LightBlock(ctx, height)
+}
+
+func (r recording) Landmarks(context.Context) (landmarks []ibcclient.Landmark, _ error) {
+	for _, height := range r.kept {
+		landmarks = append(landmarks, ibcclient.Landmark{Height: height})
+	}
+	return landmarks, nil
+}
+
+func (r recording) RecordedValidators(ctx context.Context, height int64) (*cmttypes.ValidatorSet, error) {
+	block, err := r.Chain.LightBlock(ctx, height)
+	if err != nil {
+		return nil, err
+	}
+	return block.ValidatorSet, nil
+}
+
+func TestUpdatesAreExportedFromANodeThatJoinedAfterTheHandoffs(t *testing.T) {
+	chain := ibcclienttest.Start(t, "larkspur-1")
+	const trusted = 2
+	first, second := chain.SwapValidators(), chain.SwapValidators()
+	tip, err := chain.Tip(t.Context())
+	require.NoError(t, err)
+	source := recording{chain.Chain, tip.Height, []int64{first, second}}
+
+	handoff, err := Fetch(t.Context(), source, second)
+	require.NoError(t, err)
+	require.NoError(t, handoff.Complete(t.Context(), source, tip, trusted, light.DefaultTrustLevel))
+	var hops [][2]int64
+	for _, update := range handoff.Updates {
+		hops = append(hops, [2]int64{update.TrustedHeight, update.Height})
+	}
+	require.Equal(t, [][2]int64{{trusted, first}, {first, second}, {second, tip.Height}}, hops)
+}
+
 func TestAClientThatWasLeftAtTheHandoffIsTakenBeyondIt(t *testing.T) {
 	chain := ibcclienttest.Start(t, "larkspur-1")
 	height := chain.SwapValidators()
@@ -75,7 +123,7 @@ func TestAClientThatWasLeftAtTheHandoffIsTakenBeyondIt(t *testing.T) {
 	tip, err := chain.Tip(t.Context())
 	require.NoError(t, err)
 
-	for want, source := range map[int64]ibcclient.Source{height + 1: chain, tip.Height: pruned{chain, height + 1}} {
+	for want, source := range map[int64]Source{height + 1: chain, tip.Height: pruned{chain, height + 1}} {
 		handoff, err := Fetch(t.Context(), source, height)
 		require.NoError(t, err)
 		require.NoError(t, handoff.Complete(t.Context(), source, tip, height, light.DefaultTrustLevel))

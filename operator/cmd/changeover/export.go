@@ -29,7 +29,8 @@ func exportCommand() *cobra.Command {
 		Short: "Print a handoff header, for a light client that no courier can update",
 		Long: `Print the last header that the old validators signed, with its commit and both validator sets, as JSON.
 No light client can pass a handoff without it. Every signature is checked, and both sets against the
-header. Any node that keeps the archive has them, whatever it has pruned.
+header. Any node has them, whatever it has pruned, if it keeps the archive or a courier has sent the
+header to the chain.
 
 It also prints the new set's first header, since some relayers cannot go on from the old set's last.
 
@@ -107,7 +108,7 @@ func (f *exportFlags) fetch(ctx context.Context) (*export.Handoff, error) {
 }
 
 func cannotExport(err error) error {
-	return fmt.Errorf("cannot export the handoff (%s): name another node, which keeps the archive", gather.Brief(err))
+	return fmt.Errorf("cannot export the handoff (%s): name another node, which keeps the archive or has the old blocks", gather.Brief(err))
 }
 
 // handoffs lists those that the flags leave to choose from: by their heights, or whole if the chain has since begun its heights again.
