@@ -19,6 +19,12 @@ import (
 // A stock node has no header or set from before it joined, or that it has pruned. But x/changeover keeps past sets, and each [Landmark]'s header.
 // They are checked as any others are.
 
+// RecordedSource also serves sets without their headers. [Chain] is one.
+type RecordedSource interface {
+	Source
+	RecordedValidators(ctx context.Context, height int64) (*cmttypes.ValidatorSet, error)
+}
+
 // RecordedValidators is the set that signs at height, on an endpoint's word, for a caller that has no header to give its hash.
 func (c *Chain) RecordedValidators(ctx context.Context, height int64) (*cmttypes.ValidatorSet, error) {
 	reply, err := types.NewQueryClient(c).PastValidators(ctx, &types.QueryPastValidatorsRequest{Height: height})

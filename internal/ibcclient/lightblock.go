@@ -25,7 +25,7 @@ func (c *Chain) LightBlock(ctx context.Context, height int64) (*cmttypes.LightBl
 
 // WithFormerIDs also serves the headers that a node has kept from before the chain restarted from an export under a new id.
 // They are of use only to a client of that former id.
-func (c *Chain) WithFormerIDs() Source { return withFormerIDs{c} }
+func (c *Chain) WithFormerIDs() RecordedSource { return withFormerIDs{c} }
 
 type withFormerIDs struct{ *Chain }
 

@@ -22,12 +22,6 @@ var ErrNoChange = errors.New("the header changes no validator")
 // ErrNotBeyond is of an export that is sound as far as the handoff, and lacks only what comes after.
 var ErrNotBeyond = errors.New("the export stops at the handoff")
 
-// Source serves a chain's light blocks, and its sets without them. [ibcclient.Chain] is one.
-type Source interface {
-	ibcclient.Source
-	RecordedValidators(ctx context.Context, height int64) (*cmttypes.ValidatorSet, error)
-}
-
 // A Handoff is the last header that an old set signed, with its commit and both sets.
 type Handoff struct {
 	Hash         cmtbytes.HexBytes      `json:"hash"`
@@ -47,7 +41,7 @@ type Next struct {
 }
 
 // FetchLatest is [Fetch] of the last of some handoffs that changed a key or a power.
-func FetchLatest(ctx context.Context, source ibcclient.Source, heights []int64) (*Handoff, error) {
+func FetchLatest(ctx context.Context, source ibcclient.RecordedSource, heights []int64) (*Handoff, error) {
 	for _, height := range slices.Backward(heights) {
 		if handoff, err := Fetch(ctx, source, height); !errors.Is(err, ErrNoChange) {
 			return handoff, err
@@ -57,9 +51,11 @@ func FetchLatest(ctx context.Context, source ibcclient.Source, heights []int64) 
 }
 
 // Fetch reads the handoff at height, and checks that its parts belong together.
-func Fetch(ctx context.Context, source ibcclient.Source, height int64) (*Handoff, error) {
+func Fetch(ctx context.Context, source ibcclient.RecordedSource, height int64) (*Handoff, error) {
 	block, err := source.LightBlock(ctx, height)
-	if err != nil {
+	if ibcclient.LacksHeight(err) && recordsNoChange(ctx, source, height) {
+		return nil, ErrNoChange
+	} else if err != nil {
 		return nil, err
 	}
 	if bytes.Equal(block.ValidatorsHash, block.NextValidatorsHash) {
@@ -72,9 +68,19 @@ func Fetch(ctx context.Context, source ibcclient.Source, height int64) (*Handoff
 	return &Handoff{Hash: block.Hash(), SignedHeader: block.SignedHeader, Old: block.ValidatorSet, New: next}, checkEverySignature(block)
 }
 
+// recordsNoChange is for a header that is pruned. Nobody sends the chain one that changes no validator.
+func recordsNoChange(ctx context.Context, source ibcclient.RecordedSource, height int64) bool {
+	set, err := source.RecordedValidators(ctx, height)
+	if err != nil {
+		return false
+	}
+	next, err := source.RecordedValidators(ctx, height+1)
+	return err == nil && bytes.Equal(set.Hash(), next.Hash())
+}
+
 // Complete adds the block after the handoff, if that can be had. Then, for a client whose newest height is trusted, it adds
 // the updates to the handoff and [ibcclient.Beyond]. Two do, unless the set has changed too much since then. Zero means no client.
-func (h *Handoff) Complete(ctx context.Context, source Source, tip *cmttypes.LightBlock, trusted int64, level cmtmath.Fraction) error {
+func (h *Handoff) Complete(ctx context.Context, source ibcclient.RecordedSource, tip *cmttypes.LightBlock, trusted int64, level cmtmath.Fraction) error {
 	last := &cmttypes.LightBlock{SignedHeader: h.SignedHeader, ValidatorSet: h.Old}
 	if trusted > 0 && trusted < last.Height {
 		next, err := trustedSet(ctx, source, trusted)
@@ -114,7 +120,7 @@ func (h *Handoff) addBeyond(ctx context.Context, source ibcclient.Source, tip *c
 }
 
 // trustedSet is what a client trusts once it has accepted a height. If that header is pruned, nothing here can check the set, but the client will.
-func trustedSet(ctx context.Context, source Source, trusted int64) (*cmttypes.ValidatorSet, error) {
+func trustedSet(ctx context.Context, source ibcclient.RecordedSource, trusted int64) (*cmttypes.ValidatorSet, error) {
 	start, err := source.LightBlock(ctx, trusted)
 	if err == nil {
 		return source.Validators(ctx, trusted+1, start.NextValidatorsHash)

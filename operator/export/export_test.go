@@ -58,7 +58,7 @@ func TestTheUpdatesTakeAClientAcrossAnEarlierChangeOfSetToo(t *testing.T) {
 
 // pruned lacks one header, as a stock node lacks all old ones but the handoff's.
 type pruned struct {
-	Source
+	ibcclient.RecordedSource
 	height int64
 }
 
@@ -66,7 +66,7 @@ func (p pruned) LightBlock(ctx context.Context, height int64) (*cmttypes.LightBl
 	if height == p.height {
 		return nil, fmt.Errorf("no header at %d", height)
 	}
-	return p.Source.LightBlock(ctx, height)
+	return p.RecordedSource.LightBlock(ctx, height)
 }
 
 // recording has the module's records of the sets, and like a node that joined late, nothing else from before a height.
@@ -123,7 +123,7 @@ func TestAClientThatWasLeftAtTheHandoffIsTakenBeyondIt(t *testing.T) {
 	tip, err := chain.Tip(t.Context())
 	require.NoError(t, err)
 
-	for want, source := range map[int64]Source{height + 1: chain, tip.Height: pruned{chain, height + 1}} {
+	for want, source := range map[int64]ibcclient.RecordedSource{height + 1: chain, tip.Height: pruned{chain, height + 1}} {
 		handoff, err := Fetch(t.Context(), source, height)
 		require.NoError(t, err)
 		require.NoError(t, handoff.Complete(t.Context(), source, tip, height, light.DefaultTrustLevel))
@@ -158,11 +158,25 @@ func TestAHandoffThatChangedNoValidatorIsPassedOver(t *testing.T) {
 	require.ErrorIs(t, err, ErrNoChange)
 }
 
+// Nobody sends such a header to the chain, so a stock node loses it.
+func TestAPrunedHandoffThatChangedNoValidatorIsPassedOver(t *testing.T) {
+	chain := ibcclienttest.Start(t, "larkspur-1")
+	height := chain.SwapValidators()
+	source := recording{Chain: chain.Chain, joined: height + 3}
+
+	_, err := FetchLatest(t.Context(), source, []int64{height, height + 2})
+	require.ErrorContains(t, err, fmt.Sprintf("height %d is not available", height), "the one that did is not passed over")
+	source.kept = []int64{height}
+	handoff, err := FetchLatest(t.Context(), source, []int64{height, height + 2})
+	require.NoError(t, err)
+	require.Equal(t, height, handoff.SignedHeader.Height)
+}
+
 // spoiler alters a commit's last signature, as an endpoint can unnoticed if a quorum comes before it.
-type spoiler struct{ ibcclient.Source }
+type spoiler struct{ ibcclient.RecordedSource }
 
 func (s spoiler) LightBlock(ctx context.Context, height int64) (*cmttypes.LightBlock, error) {
-	block, err := s.Source.LightBlock(ctx, height)
+	block, err := s.RecordedSource.LightBlock(ctx, height)
 	if err == nil {
 		block.Commit.Signatures[len(block.Commit.Signatures)-1].Signature[0]++
 	}
