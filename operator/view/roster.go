@@ -23,7 +23,7 @@ const stillStaked = "This validator signs no blocks at present. Its stake is sti
 type entry struct {
 	validator stakingtypes.Validator
 	key       handoff.Address
-	signer    types.Signer // empty unless it is in the active set
+	signer    types.Signer // only its pay, unless it is in the active set
 }
 
 // roster is every validator of one height. It is never changed once it is made.
@@ -50,6 +50,7 @@ type drafter struct {
 	staking                 map[handoff.Address]stakingtypes.Validator
 	voting, shed, convicted handoff.AddressSet // the last by first keys
 	onProvider              map[handoff.Address]stakingtypes.Validator
+	formerPay               map[handoff.Address]types.Signer // by first keys
 }
 
 func newRoster(f facts, onProvider map[handoff.Address]stakingtypes.Validator) (*roster, error) {
@@ -82,6 +83,7 @@ func newDrafter(f facts, onProvider map[handoff.Address]stakingtypes.Validator) 
 		consensusPrefix: prefixOf(f.signers.Signers[0].Address), onProvider: onProvider,
 		staking: map[handoff.Address]stakingtypes.Validator{},
 		voting:  types.AddressSetOf(f.former.Voting), shed: types.AddressSetOf(f.former.Shed), convicted: handoff.AddressSet{},
+		formerPay: map[handoff.Address]types.Signer{},
 	}
 	d.operatorPrefix = swapSuffix(d.consensusPrefix, sdk.PrefixConsensus, sdk.PrefixOperator)
 	if len(f.staked) > 0 {
@@ -99,6 +101,11 @@ func newDrafter(f facts, onProvider map[handoff.Address]stakingtypes.Validator) 
 	}
 	for _, key := range f.former.Convicted {
 		d.convicted[d.firstKey(types.AddressOf(key))] = true
+	}
+	for _, earned := range f.former.Earnings {
+		holder := d.firstKey(types.AddressOf(earned.Address))
+		pay := d.formerPay[holder]
+		d.formerPay[holder] = types.Signer{Paid: pay.Paid.Add(earned.Paid...), Owed: pay.Owed.Add(earned.Owed...)}
 	}
 	return d
 }
@@ -134,11 +141,16 @@ func (d drafter) addFormer(former types.FormerSigner) error {
 		validator.Jailed = d.convicted[d.firstKey(key)] || d.shed[key] || d.onProvider[key].Jailed
 		validator.UnbondingHeight = former.Removed.Height
 	}
-	d.list(&entry{validator: validator, key: key})
+	e := &entry{validator: validator, key: key}
+	if holder := d.firstKey(key); d.byOperator[string(operatorFor(holder))] == nil { // or else another of its keys shows the pay
+		e.signer = d.formerPay[holder]
+	}
+	d.list(e)
 	return err
 }
 
-// addStaked comes last. One that still votes, in an overlap or on its way out, is bonded, so that its blocks have a name. It has no say, and so no tokens.
+// addStaked comes last. One that still votes, in an overlap or on its way out, is bonded, so that its blocks have a name.
+// Under another source it has no say, and so no tokens.
 func (d drafter) addStaked(key handoff.Address, validator stakingtypes.Validator) {
 	shown := d.byKey[key]
 	switch {
@@ -147,12 +159,14 @@ func (d drafter) addStaked(key handoff.Address, validator stakingtypes.Validator
 	case shown != nil && shown.validator.IsBonded():
 		validator.Status = stakingtypes.Bonded
 	case d.voting[key]:
-		validator = withPower(validator, 0)
-		validator.Status = stakingtypes.Bonded
+		if validator.Status = stakingtypes.Bonded; !d.staked {
+			validator = withPower(validator, 0)
+		}
 	case validator.IsBonded():
 		validator.Status, validator.Description.Details = stakingtypes.Unbonded, strings.TrimSpace(stillStaked+validator.Description.Details)
 	}
 	if shown == nil {
+		validator.Jailed = validator.Jailed || d.staked && d.shed[key] && !d.voting[key]
 		d.list(&entry{validator: validator, key: key})
 	} else {
 		d.byOperator[string(addressBytes(validator.OperatorAddress))] = &entry{validator, key, shown.signer}

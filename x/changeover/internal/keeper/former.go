@@ -72,6 +72,21 @@ func (q queries) FormerSigners(ctx context.Context, _ *types.QueryFormerSignersR
 	for _, departure := range activeSet.Departing {
 		voting[types.AddressOf(departure.Address)] = true
 	}
-	answer := &types.QueryFormerSignersResponse{Signers: signers, Voting: types.AddressesOf(voting), Shed: activeSet.Shed, Convicted: types.AddressesOf(convicted)}
-	return answer, errors.Join(signersErr, convictedErr, err)
+	earnings, earningsErr := q.earningsOf(sdk.UnwrapSDKContext(ctx), signers)
+	answer := &types.QueryFormerSignersResponse{
+		Signers: signers, Voting: types.AddressesOf(voting), Shed: activeSet.Shed, Convicted: types.AddressesOf(convicted), Earnings: earnings,
+	}
+	return answer, errors.Join(signersErr, convictedErr, earningsErr, err)
+}
+
+func (q queries) earningsOf(ctx sdk.Context, signers []types.FormerSigner) (earnings []types.KeyEarnings, _ error) {
+	owed, err := q.payroll.Owed(ctx)
+	for _, signer := range signers {
+		address := types.MemberOf(signer.PubKey, 0).Address
+		paid, unread := q.payroll.Paid(ctx, address)
+		if err = errors.Join(err, unread); len(paid)+len(owed[address]) > 0 {
+			earnings = append(earnings, types.KeyEarnings{Address: address[:], Paid: paid, Owed: owed[address]})
+		}
+	}
+	return earnings, err
 }
