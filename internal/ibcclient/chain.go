@@ -62,6 +62,9 @@ func Dial(chainID string, endpoints ...string) (*Chain, error) {
 	return chain, nil
 }
 
+// Apart is the same chain with a preferred endpoint of its own. What either finds out about an endpoint holds for both.
+func (c *Chain) Apart() *Chain { return &Chain{id: c.id, endpoints: c.endpoints, sets: c.sets} }
+
 // ID is the chain's identifier.
 func (c *Chain) ID() string { return c.id }
 

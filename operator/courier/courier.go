@@ -57,9 +57,7 @@ func New(cfg Config, options Options) (_ *Courier, failure error) {
 			c.unlock()
 		}
 	}()
-	if err := c.assignTasks(cfg, hosts[0], hosts[1:]); err != nil {
-		return nil, err
-	}
+	c.assignTasks(cfg, hosts[0], hosts[1:])
 	if cfg.StatusAddr != "" {
 		listener, err := net.Listen("tcp", cfg.StatusAddr)
 		if err != nil {
@@ -83,11 +81,8 @@ func (c *Courier) Run(ctx context.Context) {
 // Status lists all that the courier looks after.
 func (c *Courier) Status() []Status { return c.statusBoard.statuses() }
 
-func (c *Courier) assignTasks(cfg Config, chain *host, others []*host) error {
-	tips, err := newFeed(chain.config, c.statusBoard)
-	if err != nil {
-		return err
-	}
+func (c *Courier) assignTasks(cfg Config, chain *host, others []*host) {
+	tips := feedOf(chain.chain, c.statusBoard)
 	tips.changesHands = true
 	c.treasury = newTreasury(cfg.SpendingFile, chain.chain.ID(), c.statusBoard)
 	c.tasks = append(c.tasks, tips.run, c.treasury.run, func(ctx context.Context) { watchSeasons(ctx, chain.chain, c.treasury.seasons) })
@@ -107,10 +102,7 @@ func (c *Courier) assignTasks(cfg Config, chain *host, others []*host) error {
 	}
 	for i, other := range others {
 		// A link is lost if either of its clients expires.
-		otherTips, err := newFeed(other.config, c.statusBoard)
-		if err != nil {
-			return err
-		}
+		otherTips := feedOf(other.chain, c.statusBoard)
 		c.tasks = append(c.tasks, c.link(other, tips).run, otherTips.run, c.link(chain, otherTips).run)
 
 		budgets := c.treasury.forPackets(chain, other)
@@ -126,7 +118,6 @@ func (c *Courier) assignTasks(cfg Config, chain *host, others []*host) error {
 			}
 		}
 	}
-	return nil
 }
 
 func (c *Courier) link(on *host, followed *feed) *link {

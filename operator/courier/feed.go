@@ -46,10 +46,9 @@ type feed struct {
 	changed chan struct{} // closed when current is replaced
 }
 
-// newFeed makes its own choice among the endpoints, which no trouble with the provider can disturb.
-func newFeed(config ChainConfig, statusBoard *statusBoard) (*feed, error) {
-	chain, err := ibcclient.Dial(config.ID, config.RPC...)
-	return &feed{chain: chain, line: statusBoard.line(config.ID, "headers"), moved: time.Now(), missing: map[int64]time.Time{}, changed: make(chan struct{})}, err
+// feedOf makes its own choice among the endpoints, which no trouble with the provider can disturb. It passes over those that are behind.
+func feedOf(chain *ibcclient.Chain, statusBoard *statusBoard) *feed {
+	return &feed{chain: chain.Apart(), line: statusBoard.line(chain.ID(), "headers"), moved: time.Now(), missing: map[int64]time.Time{}, changed: make(chan struct{})}
 }
 
 // latest returns the newest view, whose tip is nil at first, and a signal of the next.

@@ -51,7 +51,7 @@ func (e *providerRelayer) proveNewest(ctx context.Context, state providertypes.C
 		return err
 	}
 	// The proof keeps to its header meanwhile, or a provider that churns might always have a packet on its way.
-	if err := e.awaitPackets(ctx, state.ChannelId, sdk.BigEndianToUint64(msg.NextSend.Value)); err != nil {
+	if err := e.awaitPackets(ctx, state.ChannelId, msg.NextSend.Value); err != nil {
 		return err
 	}
 	return e.submit(ctx, "proved that the chain has the provider's newest set", updates, msg)
@@ -85,8 +85,12 @@ func (e *providerRelayer) awaitEpoch(ctx context.Context, state providertypes.Co
 	return e.longQueues[state.Id].risk()
 }
 
-// awaitPackets waits until the chain has every update below a sequence.
-func (e *providerRelayer) awaitPackets(ctx context.Context, channelID string, below uint64) error {
+// awaitPackets waits until the chain has every update below a sequence, which is as the provider's store has it.
+func (e *providerRelayer) awaitPackets(ctx context.Context, channelID string, stored []byte) error {
+	if len(stored) != 0 && len(stored) != 8 { // it may be proven against a false chain's header
+		return fmt.Errorf("the provider's next sequence, %.8x, is malformed", stored)
+	}
+	below := sdk.BigEndianToUint64(stored)
 	for {
 		next, err := channeltypes.NewQueryClient(e.chain.chain).NextSequenceReceive(ctx,
 			&channeltypes.QueryNextSequenceReceiveRequest{PortId: ccv.ConsumerPortID, ChannelId: channelID})

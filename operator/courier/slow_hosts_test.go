@@ -13,6 +13,14 @@ import (
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
 )
 
+func newFeed(config ChainConfig, statusBoard *statusBoard) (*feed, error) {
+	chain, err := ibcclient.Dial(config.ID, config.RPC...)
+	if err != nil {
+		return nil, err
+	}
+	return feedOf(chain, statusBoard), nil
+}
+
 // updaterOf is the updater of B's client, in a courier that does not run, and a way to have it visit A's tip.
 func updaterOf(t *testing.T, cfg Config) (_ *clientUpdater, visit func() Risk) {
 	c, err := New(cfg, Options{Log: slog.New(slog.NewTextHandler(t.Output(), nil))})

@@ -16,6 +16,7 @@ import (
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
+	"example.org/changeover/internal/testing/knownbug"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/x/changeover/types"
 )
@@ -147,6 +148,45 @@ func TestALongHistoryDoesNotHoldUpTheFeed(t *testing.T) {
 			require.EqualValues(t, 1, f.chain.Preferred(), "the feed stays with an endpoint that has held it up")
 		}
 	}
+}
+
+func TestTheFeedPassesOverAnEndpointThatIsBehind(t *testing.T) {
+	t.Parallel()
+	node := ibcclienttest.Start(t, "alder-1")
+	old := node.WaitBlocks(2) - 1
+	node.WaitBlocks(2)
+	chain, err := ibcclient.Dial(node.ID(), stuckAt(t, node.RPC, old), node.RPC)
+	require.NoError(t, err)
+	f := feedOf(chain, &statusBoard{log: slog.New(slog.DiscardHandler)})
+	chain.SetBehind(0, true)
+	require.NoError(t, f.poll(t.Context()))
+	v, _ := f.latest()
+	require.Greater(t, v.tip.Height, old)
+}
+
+func TestTheFeedFindsAHandoffThatItsEndpointLeavesOut(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "B151", "the handoff stayed hidden") {
+		return
+	}
+	node := ibcclienttest.Start(t, "alder-1")
+	handoff := types.Changeover{Phase: types.PhaseSwitched, HandoffHeight: node.SwapValidators()}
+	node.WaitBlocks(2)
+	rpc := []string{endpointWith(t, node.RPC, types.Changeover{}), endpointWith(t, node.RPC, handoff)}
+	f, err := newFeed(ChainConfig{ID: node.ID(), RPC: rpc}, &statusBoard{log: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	f.changesHands = true
+	for range 2 * len(rpc) {
+		f.chain.Leave(1) // a slow host must not take the liar's place away
+		node.WaitBlocks(1)
+		require.NoError(t, f.poll(t.Context()))
+	}
+	v, _ := f.latest()
+	require.NotEmpty(t, v.handoffs, "the handoff stayed hidden")
+}
+
+func TestASequenceOfTheWrongLengthCausesNoPanic(t *testing.T) {
+	require.ErrorContains(t, new(providerRelayer).awaitPackets(t.Context(), "channel-0", []byte{1}), "malformed")
 }
 
 func TestAnEndpointCannotFillTheMemoryWithAList(t *testing.T) {
