@@ -17,15 +17,18 @@ import (
 	"testing"
 	"time"
 
+	storetypes "cosmossdk.io/store/types"
 	upgradetypes "cosmossdk.io/x/upgrade/types"
 	cmtjson "github.com/cometbft/cometbft/libs/json"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	jsonrpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
+	"github.com/cosmos/cosmos-sdk/client/flags"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/module"
 	sdktx "github.com/cosmos/cosmos-sdk/types/tx"
 	govv1 "github.com/cosmos/cosmos-sdk/x/gov/types/v1"
+	"github.com/spf13/cast"
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
@@ -42,8 +45,8 @@ const planInfo = "where the next binary is to be had"
 // In both versions, a transaction of account 50 stands for governance: it schedules an upgrade, which only the second has a handler for.
 // One of account 51 also leaves the proposal that x/gov would, and one of account 52 schedules it for the far future. One of account 53 does that for a third version.
 func init() {
-	for _, version := range []string{"version-1", "version-2"} {
-		chain := &larkspur.Variant{Add: func(app *larkspur.App, _ servertypes.AppOptions) (larkspur.Additions, error) {
+	for version, added := range map[string][]string{"version-1": nil, "version-2": nil, "version-2-with-a-store": {"added"}} {
+		chain := &larkspur.Variant{Stores: added, Add: func(app *larkspur.App, options servertypes.AppOptions) (larkspur.Additions, error) {
 			app.SetPostHandler(func(ctx sdk.Context, tx sdk.Tx, _, _ bool) (sdk.Context, error) {
 				paidBy := func(account uint64) bool {
 					return people.Address(account).Equals(sdk.AccAddress(tx.(sdk.FeeTx).FeePayer()))
@@ -67,12 +70,17 @@ func init() {
 				}
 				return ctx, app.UpgradeKeeper.ScheduleUpgrade(ctx, plan)
 			})
-			if version == "version-2" {
+			if version != "version-1" {
 				app.UpgradeKeeper.SetUpgradeHandler("v2", func(_ context.Context, _ upgradetypes.Plan, from module.VersionMap) (module.VersionMap, error) {
 					return from, nil
 				})
 			}
-			return larkspur.Additions{}, nil
+			if added == nil || cast.ToString(options.Get(flags.FlagHome)) == "" {
+				return larkspur.Additions{}, nil
+			}
+			halted, err := app.UpgradeKeeper.ReadUpgradeInfoFromDisk()
+			app.SetStoreLoader(upgradetypes.UpgradeStoreLoader(halted.Height, &storetypes.StoreUpgrades{Added: added}))
+			return larkspur.Additions{}, err
 		}}
 		programs[version] = func(root *cobra.Command) {
 			node.AddCommands(root, "", daemon.Creator(chain), nil, node.Options{ChunkedStore: true, Replace: fast.Parts})
@@ -367,10 +375,17 @@ func TestAJoinerWhoseBinaryGoesWrongFromASnapshotWaitsForALaterOne(t *testing.T)
 }
 
 // The swarm gives the state two blocks below the tip.
-func TestAJoinerWithTheNewBinaryWaitsForTheEndOfTheHalt(t *testing.T) {
+func TestAJoinerWithTheNewBinaryWaitsForTheEndOfTheHalt(t *testing.T) { joinInAHalt(t, "version-2") }
+
+// The new binary cannot even load that state.
+func TestAJoinerWaitsForTheEndOfAHaltThatAddsAStore(t *testing.T) {
+	joinInAHalt(t, "version-2-with-a-store")
+}
+
+func joinInAHalt(t *testing.T, next string) {
 	nodes := newNetwork(t, 1, 1)
 	validator, joiner := nodes[0], nodes[1]
-	validator.kind, joiner.kind = "version-1", "version-2"
+	validator.kind, joiner.kind = "version-1", next
 	start(validator)
 	validator.awaitReady(snapshotEvery)
 	joiner.trust(validator)
@@ -380,7 +395,7 @@ func TestAJoinerWithTheNewBinaryWaitsForTheEndOfTheHalt(t *testing.T) {
 	start(joiner)
 	joiner.awaitLog("no peer offers another yet")
 	validator.stop()
-	validator.kind = "version-2"
+	validator.kind = next
 	start(validator)
 	joiner.awaitReady(halted + 1)
 }

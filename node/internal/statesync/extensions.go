@@ -44,7 +44,7 @@ func (s *Syncer) trustForState(ctx context.Context) (light.TrustOptions, error) 
 }
 
 // openWholeApp returns the application only if it has all that its state names. A node that lacks any of it fetches the state again.
-func (s *Syncer) openWholeApp(ctx context.Context) (servertypes.Application, error) {
+func (s *Syncer) openWholeApp(ctx context.Context, height int64) (servertypes.Application, error) {
 	if s.Data.Has(datadir.Building) { // so the last process ended there, perhaps for want of a file
 		if err := s.store.CloseChunked(); err != nil {
 			return nil, err
@@ -53,6 +53,7 @@ func (s *Syncer) openWholeApp(ctx context.Context) (servertypes.Application, err
 			return nil, s.healExtensions(ctx, errors.New(lack))
 		} else if err != nil && ctx.Err() == nil { // any other failure is about to show itself, perhaps by an exit
 			s.store.MendAnyHole(err)
+			s.onUnloadable(ctx, height, err)
 		}
 	}
 	app, err := s.openAppOrRestart()

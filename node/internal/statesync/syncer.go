@@ -145,7 +145,7 @@ func (s *Syncer) open(ctx context.Context, follow func(servertypes.Application) 
 	if err := s.rollBackSnapshots(states, state.LastBlockHeight); err != nil {
 		return fmt.Errorf("roll back the snapshots: %w", err)
 	}
-	app, err := s.openWholeApp(ctx)
+	app, err := s.openWholeApp(ctx, state.LastBlockHeight)
 	if err != nil {
 		return err
 	}

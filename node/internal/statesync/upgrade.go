@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 
 	upgradetypes "cosmossdk.io/x/upgrade/types"
@@ -12,6 +13,7 @@ import (
 
 	"example.org/changeover/node/internal/application"
 	"example.org/changeover/node/internal/appstore"
+	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/home"
 	"example.org/changeover/node/internal/statesync/join"
 	"example.org/changeover/node/internal/unverified"
@@ -57,8 +59,31 @@ func (s *Syncer) OnRefusal(app *application.Observed, req *abci.RequestFinalizeB
 	if s.Anchor.Read().Height < req.Height { // It may have no other block to trust.
 		err = errors.Join(err, s.Anchor.Save(req.Height, req.Hash))
 	}
-	if err != nil {
-		s.Log.Error("Cannot note that the node needs a later state", "err", err)
+	s.restartForLaterState(err)
+}
+
+// onUnloadable is [Syncer.OnRefusal] for a state that the binary cannot even load, as when an upgrade since has added a store.
+// The RPC servers say what upgrade that state awaits. If they have pruned it, the chain is long past that.
+func (s *Syncer) onUnloadable(ctx context.Context, height int64, failure error) {
+	trust, err := s.Anchor.RootOfTrust()
+	if err != nil || height == 0 || !s.isArriving(height) || appstore.HaltedForUpgrade(s.Home) == height+1 {
+		return
+	}
+	refused := intent{Chain: s.Genesis.ChainID, Height: height, Refusal: "the application cannot load the state before it: " + failure.Error()}
+	plan, err := FetchPlan(ctx, s.Home, height+1)
+	if err == nil {
+		refused.UpgradeCount, err = join.ProvenValue(ctx, join.Config{Comet: s.Comet, Genesis: s.Genesis, Trust: trust}, upgradetypes.StoreKey, application.UpgradeCountKey, height)
+	}
+	if err == nil {
+		refused.Planned = plan.Height
+	}
+	s.restartForLaterState(errors.Join(refused.save(s.Home), os.Remove(s.Data.Path(datadir.Building))))
+}
+
+// restartForLaterState returns only if the intent could not be noted.
+func (s *Syncer) restartForLaterState(noting error) {
+	if noting != nil {
+		s.Log.Error("Cannot note that the node needs a later state", "err", noting)
 		return
 	}
 	s.Recovery.Restart("this binary cannot go on from the node's state")
