@@ -115,13 +115,24 @@ func (p *practice) unbondFounders(g guides, names ...string) {
 	require.Contains(p.t, p.do(g.take(delegatorsPage, "Who governs"), "team"), "the signers have 100% of the votes")
 }
 
+// awaitStall also waits until the last block's votes are old, by which recover dates a stall. They are a block later than its time.
+func (p *practice) awaitStall() {
+	height, firstSeen := int64(0), time.Now()
+	p.await("the stall", func(s *overview.Picture) bool {
+		if s.Height != height {
+			height, firstSeen = s.Height, time.Now()
+		}
+		return s.Stalled() > 0 && time.Since(firstSeen) > overview.StallAfter
+	})
+}
+
 // loseHalfAndRestart returns what the command said.
 func (p *practice) loseHalfAndRestart(g guides) string {
 	const balance = `larkspurd query bank balance $(larkspurd keys show operator --address) ulark --output json | jq -r .balance.amount`
 	p.do(`larkspurd tx bank send proposer $(HOME=../new5 larkspurd keys show operator --address) 7ulark --yes`+committed, "team")
 	saved := p.do(balance, "new5")
 	p.do(`kill -9 $(cat spawned.pid)`, lost...)
-	p.await("the stall", func(s *overview.Picture) bool { return s.Stalled() > 0 })
+	p.awaitStall()
 
 	p.script(append([]string{"down", p.dir}, survivors...)...)
 	p.do(g.take(lostSetPage, "1. Export"), survivors...)
@@ -157,7 +168,7 @@ func (p *practice) loseHalfAndRestart(g guides) string {
 func (p *practice) tryRecovery(g guides) {
 	p.pause("new2")
 	p.pause("new3")
-	p.await("the stall", func(s *overview.Picture) bool { return s.Stalled() > 0 })
+	p.awaitStall()
 	p.script("down", p.dir, "rpc2")
 	p.do(g.take(lostSetPage, "1. Export"), "rpc2")
 	const variables = `SURVIVORS=$(HOME=../new1 larkspurd comet show-address) START=$(date -u -d 1min +%FT%TZ) OTHER_RPC=$CHAIN_RPC LINKS+=" --provider $PROVIDER_RPC --old-chain-may-resume"
