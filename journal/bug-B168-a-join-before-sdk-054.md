@@ -6,6 +6,6 @@
 
 **Cause.** CometBFT 0.39 takes another median of the votes' times than 0.38.27 when the powers split evenly. `AcceptEitherTime` excuses only the upgrade's block. An earlier one fails before the application is called, and `OnRefusal` hears only of the application's failures.
 
-**Not fixed,** and nothing was tried yet. See [B167](bug-B167-a-join-before-an-added-store.md).
+**Not fixed,** and nothing was tried yet. Treat a first block that has a verified commit, and fails CometBFT's validation, as a refusal.
 
 **Test.** None yet.
