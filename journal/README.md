@@ -407,6 +407,8 @@ The bugs that are open are in [the README](../README.md#known-issues), each with
 - [Who signs each field](who-signs-each-field.md)
 - [What can fail a block, or slow every one](what-can-fail-a-block.md)
 - [Each task takes its own turns among endpoints](turns-among-endpoints.md)
+- [Internal review 36: the core, the links and the operator's tools, at 0.4.0](internal-review-36.md)
+- [Open bugs that have no marked test](open-without-a-test.md)
 
 ## Bugs
 
@@ -1230,6 +1232,12 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [B107. Just after code 0, a lookup said "not found"](bug-B107-not-found-after-code-0.md)
 - [B108. Nodes with every block said "may have been saved" of bytes that never ran](bug-B108-may-have-been-saved.md)
 - [B109. A search by a key that was not indexed found nothing](bug-B109-a-key-that-is-not-indexed.md)
+- [B110. `export --trusted-height` failed on a pruned or state-synced stock node](bug-B110-export-from-a-pruned-node.md)
+- [B111. The search for a client's headers gave up at the first pruned height](bug-B111-a-search-that-stopped-at-a-gap.md)
+- [B112. One answer made a courier give up keeping a handoff's header](bug-B112-a-header-taken-for-kept.md)
+- [B113. With every node pruned, a late client could not cross (U25)](bug-B113-no-way-across-on-pruned-nodes.md)
+- [B114. A client that could skip to the tip was left to expire](bug-B114-a-client-left-though-it-could-skip.md)
+- [B115. On stock nodes, only couriers send a handoff's header to the chain](bug-B115-only-couriers-send-headers.md)
 - [B120. A failure's log was lost, and an interrupted run left its nodes behind](bug-B120-failures-at-the-end-of-ci.md)
 - [B121. Two causes for which the democracy consumer's test failed (U56, U70, U71)](bug-B121-a-deleted-key-in-iavls-cache.md)
 - [B122. Seven packages' tests panicked if a handshake took a second (U74)](bug-B122-a-handshake-of-one-second.md)
@@ -1248,3 +1256,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [B164. One account's burst is half refused behind a load balancer (open)](bug-B164-a-burst-behind-a-balancer.md)
 - [B165. Two batches wait for each other (open)](bug-B165-two-batches-wait.md)
 - [B166. A multisig's payment got a code although another assembly of it had run](bug-B166-two-assemblies.md)
+- [B167. A join during an upgrade that adds a store panicked at every start](bug-B167-a-join-before-an-added-store.md)
+- [B168. A joiner that takes a state from before SDK 0.54 is stuck (open)](bug-B168-a-join-before-sdk-054.md)
+- [B169. `join` downloads a snapshot for ever if the disk is too small (open)](bug-B169-a-disk-too-small-for-a-snapshot.md)
+- [B170. A needed validator that has executed an upgrade's block cannot repair itself (open)](bug-B170-a-needed-validator-at-an-upgrade.md)
