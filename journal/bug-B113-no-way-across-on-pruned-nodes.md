@@ -14,6 +14,8 @@
 | Add up each block's drift | A small stake that moves back and forth would cause bridges without end, which couriers pay for. |
 | **Measure drift from the last bridge's set** | A bridge takes a twentieth of the stake. Any two sets between bridges differ by under a tenth, so a trust level of a third always has a path, and two-thirds has one if 77% signed each bridge. |
 
+**Checked** once on real stock nodes: one of three validators left early, three handoffs followed, and the tools had only a node that had state-synced after them all. On 0.4.0, `export` and `name-clients` failed, and a courier left the client where it was. With the fix all three worked, and `export` went by a bridge and the three handoffs.
+
 **What is left.** A header is kept only if a courier runs while some node has it: [B115](bug-B115-only-couriers-send-headers.md). Hermes does not read the module, so it needs a courier's update or a full node. Packets' events are in no state.
 
 **Cost.** It changes consensus, within version 5, and needs no migration. The state has one more set, and each bridge's header for an unbonding period. A courier pays one transaction for each bridge. Bridges have no last resort, so they cannot use up a handoff's.
