@@ -11,6 +11,7 @@ import (
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/testing/knownbug"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -221,4 +222,19 @@ func BenchmarkSignersVotes(b *testing.B) {
 			})
 		}
 	}
+}
+
+func TestOneCoinDoesNotGovernOnceTheOldValidatorsHaveUnbonded(t *testing.T) {
+	if knownbug.Open(t, "U29", "one coin has outvoted every signer") {
+		return
+	}
+	c := onAList(t, listedSet)
+	c.unbondOperators(oldSet)
+	c.do(createValidator(t, "user", 1))
+	cast := ballots{"user": govv1.OptionYes}
+	for name := range listedSet {
+		cast[name] = govv1.OptionNo
+	}
+	takeover := c.put(plan(t, listOf(powers{"user": 1}), types.Rules{}), cast)
+	require.NotEqual(t, govv1.StatusPassed, takeover.Status, "one coin has outvoted every signer")
 }

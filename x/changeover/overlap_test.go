@@ -10,6 +10,7 @@ import (
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/testing/knownbug"
 	"example.org/changeover/x/changeover/types"
 	"example.org/changeover/x/changeover/wiring/lookups"
 )
@@ -319,4 +320,38 @@ func TestOldValidatorsMayLeaveASetThatHasNoRoomForAnOverlap(t *testing.T) {
 	c := overlapping(t, vast)
 	c.requireActive(vast)
 	require.True(t, c.validatorStatus("old1").MayLeave)
+}
+
+func TestAChangeOfOneMemberLeavesAnOverlapRunning(t *testing.T) {
+	if knownbug.Open(t, "U28", "the overlap has ended early") {
+		return
+	}
+	c := overlapping(t, listedSet)
+	require.True(t, c.sets[c.height].HasAddress(consAddress("old1")))
+	c.do(c.adding("new"))
+	c.startBeating(listedSet.and("new"))
+	c.block()
+	c.until(types.PhaseSwitched)
+	c.blocks(5)
+	require.True(t, c.sets[c.height].HasAddress(consAddress("new")))
+	require.True(t, c.sets[c.height].HasAddress(consAddress("old1")), "the overlap has ended early")
+}
+
+func TestAStrangerWhoBondsInEveryBlockDoesNotKeepAnOverlapsSeatsOut(t *testing.T) {
+	if knownbug.Open(t, "U27", "the old validators have no seats") {
+		return
+	}
+	c := onAList(t, listedSet)
+	c.overlapWith(&types.StakingTerms{}, oldSet)
+	seated := false
+	for i := range 20 {
+		name := fmt.Sprint("stranger", i)
+		require.NoError(t, c.app.BankKeeper.SendCoins(c.state(), account("user"), account(name), sdk.NewCoins(stake(1))))
+		c.do(createValidator(t, name, 1))
+		c.block()
+		seated = seated || c.sets[c.height+2].HasAddress(consAddress("listed1"))
+	}
+	c.blocks(5)
+	require.True(t, c.sets[c.height].HasAddress(consAddress("listed1")), "they come once the set is left alone")
+	require.True(t, seated, "the old validators have no seats for 20 blocks")
 }

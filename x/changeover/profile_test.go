@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/larkspur"
+	"example.org/changeover/internal/testing/knownbug"
 	followtypes "example.org/changeover/x/changeover/follow/types"
 	"example.org/changeover/x/changeover/payroll"
 	"example.org/changeover/x/changeover/types"
@@ -403,4 +404,18 @@ func TestWhatIsOwedGoesToANewPayeeThoughTheSharesChangeAtOnce(t *testing.T) {
 	left := c.balance(account("listed0"))
 	c.block()
 	require.Equal(t, before-left, c.balances(set)-c.balance(account("listed0")))
+}
+
+func TestNobodyTakesANameThatLooksLikeAnothers(t *testing.T) {
+	for name, lookalike := range map[string]string{"an invisible character": "Cedar\u200b", "other capitals": "cedar"} {
+		t.Run(name, func(t *testing.T) {
+			if knownbug.Open(t, "B177", "it poses as Cedar") {
+				return
+			}
+			c := onAList(t, listedSet)
+			c.do(c.newName("listed1", "Cedar"))
+			require.ErrorContains(t, c.try(c.newName("listed2", "Cedar")), "another validator has the name")
+			require.Error(t, c.try(c.newName("listed2", lookalike)), "it poses as Cedar")
+		})
+	}
 }

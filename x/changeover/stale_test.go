@@ -11,6 +11,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/testing/knownbug"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -143,4 +144,34 @@ func TestAPlanRaisesTheEvidenceAgeAndNoOtherParameter(t *testing.T) {
 			require.Equal(t, params, c.state().ConsensusParams())
 		})
 	}
+}
+
+func TestAPlanWithNoBasisSeatsNobodyWhoWasDroppedDuringItsVote(t *testing.T) {
+	if knownbug.Open(t, "U6", "the dropped validator signs again") {
+		return
+	}
+	c := onAList(t, listedSet.and("bad"))
+	onlyAdds := c.draft(paidList(listedSet.and("bad").and("new")))
+	onlyAdds.Basis = nil // as 0.3.0 drafts it
+	c.do(c.draft(paidList(listedSet)))
+	c.complete(listedSet)
+
+	c.enact(onlyAdds)
+	c.startBeating(listedSet.and("bad").and("new"))
+	c.blocks(30)
+	require.False(t, c.sets[c.height].HasAddress(consAddress("bad")), "the dropped validator signs again")
+}
+
+func TestNoMemberFailsAPlanByRotatingToItsNewcomersKey(t *testing.T) {
+	if knownbug.Open(t, "U32", "one member has undone the vote") {
+		return
+	}
+	c := onAList(t, listedSet)
+	amendment := c.draft(paidList(listedSet.replacing("listed2", "new")))
+	c.rotateListed("listed1", "listed1", "new")
+
+	refusal := c.try(amendment)
+	c.startBeating(listedSet.replacing("listed1", "new"))
+	c.blocks(30)
+	require.False(t, c.sets[c.height].HasAddress(consAddress("listed2")), "one member has undone the vote: %v", refusal)
 }

@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/crypto/ed25519"
+	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
 	"example.org/changeover/internal/module/listing"
+	"example.org/changeover/internal/testing/knownbug"
 	"example.org/changeover/internal/tool/cmdline"
 	"example.org/changeover/x/changeover/types"
 )
@@ -106,5 +108,21 @@ func BenchmarkChangesByTheMember(b *testing.B) {
 				require.NotEmpty(b, draft, complaints)
 			}
 		})
+	}
+}
+
+// Applications leave x/gov's account unblocked, so the chain takes it for a payee.
+func TestAMemberThatPaysGovernanceFailsNoAmendmentsCheck(t *testing.T) {
+	if knownbug.Open(t, "B174", `payee\s+of\s+Birch\s+is\s+the\s+gov\s+module's\s+account`) {
+		return
+	}
+	chain, list := ibcclienttest.Start(t, "alder-1"), listOf("Ash", "Birch", "Cedar", "Damson", "Elm")
+	for _, payee := range []string{chain.NewAccount().Address(), authtypes.NewModuleAddress("gov").String()} {
+		list.Validators[1].Payee = payee
+		node := withHistory(t, chain, historyOf(t, types.Rules{}, list))
+		_, draft, complaints := runTool(t, "propose", "plan", "--drop", "Elm", "--node", node)
+		require.NotEmpty(t, draft, complaints)
+		exit, report, _ := runTool(t, "propose", "check", fileWith(t, draft), "--node", node)
+		require.Zero(t, exit, report)
 	}
 }
