@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	cmttypes "github.com/cometbft/cometbft/types"
@@ -16,6 +17,7 @@ import (
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	records "example.org/changeover/internal/larkspur/x/records/types"
 	"example.org/changeover/internal/nodestatus"
+	"example.org/changeover/internal/testing/knownbug"
 	"example.org/changeover/node"
 )
 
@@ -128,4 +130,27 @@ func failEachFile(t *testing.T, faults *faults, store node.StoreKind, starting b
 	require.Empty(t, victim.logLines("data is damaged", "state is wrong"))
 	_, err := victim.Block(t.Context(), new(int64(1)))
 	require.NoError(t, err)
+}
+
+func TestOneFailedSyncInBlockSyncCostsANodeOnTheChunkedStoreOnlyTime(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	if knownbug.Open(t, "B176", "(?s)exited before it came to catch up.*panic: commit: sync .*input/output error") {
+		return
+	}
+	const behind, failing = 50, 5
+	validator, victim := nodes[0], nodes[1]
+	victim.useStore(node.ChunkedStore)
+	var syncs atomic.Int64
+	newVolatileDisk(victim).failCalls(func(name string, call uint32) bool {
+		isSync := call == unix.SYS_FSYNC || call == unix.SYS_FDATASYNC
+		return isSync && strings.HasPrefix(name, "data/chunked.db/log-") && syncs.Add(1) == failing
+	})
+	start(validator)
+	validator.awaitReady(behind)
+
+	start(victim)
+	victim.await("catch up", func() bool {
+		now := victim.status()
+		return syncs.Load() > failing && now.Stage == nodestatus.Ready && now.Height >= behind
+	})
 }

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	storetypes "cosmossdk.io/store/types"
+	upgradetypes "cosmossdk.io/x/upgrade/types"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/spf13/cobra"
@@ -15,6 +17,7 @@ import (
 
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/daemon"
+	"example.org/changeover/internal/testing/knownbug"
 	"example.org/changeover/node"
 	"example.org/changeover/node/fast"
 	"example.org/changeover/node/internal/anchor"
@@ -153,4 +156,43 @@ func (p *process) joinByAnEarlierSnapshot(validator *process, halted int64) {
 	validator.snapshotEvery = 0
 	start(validator)
 	p.awaitReady(halted + 1)
+}
+
+// The two never run together after the upgrade until the damage, so its block is the last.
+func TestANeededValidatorThatHasExecutedAnUpgradesBlockRepairsItself(t *testing.T) {
+	const stuck = "this binary needs a state of height"
+	nodes := newNetwork(t, 2, 0)
+	if knownbug.Open(t, "B170", "(?s)the chain stays stalled.*"+stuck) {
+		return
+	}
+	witness, victim := nodes[0], nodes[1]
+	witness.kind, victim.kind = "version-1", "version-1"
+	start(nodes...)
+	victim.awaitAnchor()
+	witness.submit(payment(t, 50))
+	for _, p := range nodes {
+		p.awaitLog(`UPGRADE \"v2\" NEEDED`)
+	}
+	for _, p := range nodes {
+		p.stop()
+		p.kind = "version-2"
+	}
+	var plan upgradetypes.Plan
+	require.NoError(t, json.Unmarshal(must(os.ReadFile(victim.path("data", upgradetypes.UpgradeInfoFilename))), &plan))
+	upgrade := plan.Height
+	start(victim)
+	victim.await("execute the upgrade's block", func() bool {
+		return victim.status().Height == upgrade && anchor.OfAnyChain(victim.config).Upgraded == upgrade
+	})
+	victim.stop()
+	for _, path := range must(filepath.Glob(victim.path("data", "state.db", "MANIFEST-*"))) {
+		require.NoError(t, os.Remove(path))
+	}
+	start(witness)
+	witness.await("execute the upgrade's block", func() bool { return witness.status().Height == upgrade })
+
+	start(victim)
+	resumed := func() bool { return witness.status().Height > upgrade }
+	victim.await("vote, or say why it cannot", func() bool { return resumed() || victim.logLines(stuck) != "" })
+	require.Eventually(t, resumed, 5*time.Second, 50*time.Millisecond, "the chain stays stalled")
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,6 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/larkspur/larkspurtest"
+	"example.org/changeover/internal/testing/knownbug"
+	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/mempool/door"
 )
 
@@ -200,4 +203,56 @@ func TestABroadcastThatWaitsForItsCheckIsAnsweredWithinAMinute(t *testing.T) {
 		require.LessOrEqual(t, time.Since(began), time.Minute)
 		require.ErrorIs(t, err, ErrFull)
 	})
+}
+
+// gapped has each transaction that begins with "early" wait so long for its predecessor.
+type gapped struct {
+	Backend
+	gap time.Duration
+}
+
+func (g gapped) Admit(ctx context.Context, offer Offer) error {
+	if strings.HasPrefix(string(offer.Tx), "early") {
+		offer.StepAside()
+		time.Sleep(g.gap)
+	}
+	return g.Backend.Admit(ctx, offer)
+}
+
+// refusedBesideGaps counts the refusals of a client that sends two payments a second. Another sends 200, in batches of ten
+// that each wait for a predecessor. Every block runs all that the backend has taken.
+func refusedBesideGaps(t *testing.T, gap time.Duration) (refused int) {
+	synctest.Test(t, func(t *testing.T) {
+		f, s := frontOfSized(t, 0, 100_000)
+		f.Backend = gapped{s, gap}
+		gappy, other := fair.ClientAt("10.0.0.1:1"), fair.ClientAt("10.0.0.2:1")
+		var batches sync.WaitGroup
+		defer batches.Wait()
+		for i := range 600 {
+			batch := []Request{{Tx: fmt.Append(nil, "early", i), From: gappy}}
+			for next := range 9 {
+				batch = append(batch, Request{Tx: fmt.Append(nil, "next", i, next), From: gappy})
+			}
+			batches.Go(func() { f.beginCalls(t.Context(), batch) })
+			time.Sleep(50 * time.Millisecond)
+			if i%10 == 0 && f.beginCalls(t.Context(), []Request{{Tx: fmt.Append(nil, "good", i), From: other}})[0].refusal != nil {
+				refused++
+			}
+			if i%20 == 0 {
+				s.mu.Lock()
+				f.door.Committed(len(s.taken), func(cmttypes.TxKey) door.Fate { return door.Ran }, time.Now())
+				s.taken = nil
+				s.mu.Unlock()
+			}
+		}
+	})
+	return refused
+}
+
+func TestOneClientsGapsHaveNoOtherClientRefusedByAnIdleNode(t *testing.T) {
+	require.Zero(t, refusedBesideGaps(t, 0))
+	if knownbug.Open(t, "K4-24", "the other client is refused") {
+		return
+	}
+	require.Zero(t, refusedBesideGaps(t, 7*time.Second), "the other client is refused")
 }

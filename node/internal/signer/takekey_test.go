@@ -208,3 +208,11 @@ func TestAHolderHasStayedThoughItsStandbyWasLongAway(t *testing.T) {
 	each(site, (*modelNode).start)
 	require.True(t, holder.blocks(2, oneMinute), "the stall goes on")
 }
+
+// The operator has taken the holder for lost, but it is only cut off.
+func TestAHolderThatIsCutOffAndAHomeThatTakesItsKeyInAStallDoNotBothVote(t *testing.T) {
+	if knownbug.Open(t, "U1", "both vote") {
+		return
+	}
+	requireOneVoteOf(newTenant(t, thisHome, keyNumber(0)), newTenant(t, otherHome, keyNumber(0)).takeKey())
+}
