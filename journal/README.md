@@ -1249,6 +1249,10 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [B145. One false height in a search stopped a lane's rescue for good](bug-B145-a-false-height-stopped-rescue.md)
 - [B146. A long history froze the courier's view of the chain](bug-B146-a-long-history-froze-the-feed.md)
 - [B147. One lying endpoint filled a courier's memory with a list](bug-B147-a-list-filled-the-memory.md)
+- [B148. The view gave false tokens, jailing and pay for a validator that leaves](bug-B148-the-view-misreported-leavers.md)
+- [B149. The feed stayed with an endpoint that lags](bug-B149-the-feed-stayed-behind.md)
+- [B150. A proven value of the wrong length could crash a courier](bug-B150-a-short-sequence-panicked.md)
+- [B151. The feed's endpoint can leave a handoff out of the history](bug-B151-a-handoff-left-out-of-the-history.md)
 - [B160. A validator whose pulses have ended loses every turn (open)](bug-B160-a-proposer-whose-pulses-ended.md)
 - [B161. Admitted payments wait over a minute on a chain of small blocks (open)](bug-B161-a-long-queue-for-small-blocks.md)
 - [B162. A rush of votes has relays refused (open)](bug-B162-votes-shut-out-relays.md)
