@@ -46,7 +46,11 @@ func (s *start) makeSocket(public string) (path string, remove func(), err error
 	if !ready.CanRelay(public) {
 		return "", nil, errors.New("its priv_validator_laddr begins with neither tcp:// nor unix://")
 	}
-	if s.socketDir, err = os.MkdirTemp(filepath.Join(s.Config.RootDir, "data"), socketDirPrefix); err != nil {
+	data := filepath.Join(s.Config.RootDir, "data")
+	if err = os.MkdirAll(data, 0o700); err == nil { // the SDK makes it only later
+		s.socketDir, err = os.MkdirTemp(data, socketDirPrefix)
+	}
+	if err != nil {
 		return "", nil, fmt.Errorf("making a folder for the remote signer's socket: %w", err)
 	}
 	dir, err := os.Open(s.socketDir)

@@ -44,8 +44,16 @@ func TestARemoteSignerNeedsNoTemporaryFolder(t *testing.T) {
 	require.Empty(t, left)
 }
 
+func TestAHomeWithNoDataYetHasARelay(t *testing.T) {
+	s := withRemoteSigner(t, t.TempDir())
+	stop, err := s.startRelay()
+	require.NoError(t, err)
+	defer stop()
+	require.True(t, s.sends)
+}
+
 func TestANodeThatCanHaveNoRelayStillSigns(t *testing.T) {
-	s := withRemoteSigner(t, filepath.Join(t.TempDir(), "none"))
+	s := withRemoteSigner(t, os.DevNull) // under which no folder can be made
 	public := s.Config.PrivValidatorListenAddr
 	_, err := s.startRelay()
 	require.NoError(t, err)

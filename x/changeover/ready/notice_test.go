@@ -30,6 +30,7 @@ type node struct {
 	leaversTo  int64 // until when other validators must stay
 	failsUntil time.Time
 	carries    bool
+	switches   bool // the next block is the new set's
 	lostRound  time.Duration
 	doubt      error
 	stalled    bool
@@ -76,6 +77,7 @@ func (n *node) makeBlocks(ctx context.Context) {
 			n.status = types.QueryValidatorStatusResponse{GaveNotice: true}
 		}
 		n.status.MustStay = n.neededFrom <= n.now.Height && n.now.Height < n.neededTo
+		n.status.Switched = n.status.Switched || n.switches
 		n.status.LeaversStay = n.now.Height < n.leaversTo
 		close(n.next)
 		n.next = make(chan struct{})
@@ -89,6 +91,7 @@ func senderOf(n Node) *Sender {
 }
 
 func TestAStopWaitsForItsNoticeAndNoLonger(t *testing.T) {
+	sentryAtL := func(n *node) { n.status, n.carries = Status{Unknown: true, ChangingHands: true}, true }
 	for name, c := range map[string]struct {
 		setUp func(*node)
 		sends bool
@@ -105,7 +108,9 @@ func TestAStopWaitsForItsNoticeAndNoLonger(t *testing.T) {
 		"a sentry, during a plan":   {func(n *node) { n.status = Status{Unknown: true, Pending: true} }, false, 3 * time.Second},
 		"and its validator stays":   {func(n *node) { n.status, n.leaversTo = Status{Unknown: true, Pending: true}, 30 }, false, 22 * time.Second},
 		"a sentry, after L+1":       {func(n *node) { n.status, n.carries = Status{Unknown: true, ChangingHands: true, Switched: true}, true }, false, 0},
-		"a sentry, in a stall at L": {func(n *node) { n.status, n.carries, n.stalled = Status{Unknown: true, ChangingHands: true}, true, true }, false, stallTime},
+		"a sentry, in a stall at L": {func(n *node) { sentryAtL(n); n.stalled, n.now.Overdue = true, true }, false, stallTime},
+		"a sentry, before that":     {func(n *node) { sentryAtL(n); n.lostRound, n.switches = time.Hour, true }, false, time.Hour + 2*time.Second},
+		"a sentry, in lost rounds":  {func(n *node) { n.status, n.lostRound = Status{Unknown: true, Pending: true}, 20*time.Second }, false, 23 * time.Second},
 		"after H, for L":            {func(n *node) { n.status.NoticeHeight, n.status.MustStay, n.neededTo = 0, true, 11 }, false, 2 * time.Second},
 		"its last block is H":       {func(n *node) { n.neededFrom, n.neededTo = 12, 13 }, true, 4 * time.Second},
 		"and its block is slow":     {func(n *node) { n.status.MustStay, n.now.Overdue, n.neededTo = true, true, 13 }, true, 4 * time.Second},
