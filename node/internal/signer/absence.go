@@ -127,14 +127,19 @@ func (g *Guard) noticeGap() {
 }
 
 // startedAt is when the process started, or last came back from a gap. If that lies ahead, the clock has been set back since,
-// and nothing would count as signed after it. What is signed from now on does.
-func (g *Guard) startedAt(started, now time.Time) time.Time {
+// and no call would count as signed after it. Those that are signed from now on do.
+//
+// Blocks and votes may come from the node's own disk. They are new only after fresh, which never goes back, nor is before the home's last block.
+func (g *Guard) startedAt(started, now time.Time) (calls, fresh time.Time) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if latest := cmp.Or(g.woke, started).Round(0); latest.After(g.fresh) {
+		g.fresh = latest
+	}
 	if now = now.Round(0); cmp.Or(g.woke, started).Sub(now) > time.Second {
 		g.woke = now
 	}
-	return cmp.Or(g.woke, started)
+	return cmp.Or(g.woke, started), g.fresh
 }
 
 // keepPresence comes after each tick. A record that cannot be written makes the next start more careful, and no less.

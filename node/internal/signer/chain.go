@@ -28,7 +28,8 @@ type chain struct {
 	consensus *comet.Consensus
 	syncing   func() bool
 	blocks    *comet.BlockStore
-	started   time.Time
+	// See [Guard.startedAt].
+	started, fresh time.Time
 
 	recalled int64 // the last height whose commit went into the record of signatures
 	supplied int64 // see [chain.supply]
@@ -59,7 +60,7 @@ func (c *chain) view() view {
 		Now: time.Now(), Started: c.started, Height: height,
 		Validators: state.Validators.Validators, Next: state.NextValidators.Validators,
 		NextProposer: address(state.NextValidators.GetProposer().Address),
-		Voted:        votersAt(height, round, c.started),
+		Voted:        votersAt(height, round, c.fresh),
 		EverVoted:    votersAt(height, round, time.Time{}),
 		Following:    following,
 		Genesis:      state.LastBlockHeight == 0,
@@ -71,7 +72,7 @@ func (c *chain) view() view {
 		Locked:       round.LockedBlock != nil || round.Step == comet.RoundStepCommit,
 		// A block's time is that of the votes for its parent, so it can't be
 		// later than our start unless the block was made after it.
-		Moved: state.LastBlockTime.After(c.started),
+		Moved: state.LastBlockTime.After(c.fresh),
 
 		Turn: Position{Height: round.Height, Round: round.Round}, Prevoted: map[int32][]byte{},
 		AwaitsOwnPrevote: round.Step == comet.RoundStepPrevote && arePastPrevoting(round),

@@ -60,7 +60,7 @@ func TestAValidatorSignsInAStallOnceItsClockHasBeenSetRight(t *testing.T) {
 	h.pass(1)
 
 	h.view.Now = right
-	h.view.Started = h.guard.startedAt(h.view.Started, h.view.Now)
+	h.view.Started, _ = h.guard.startedAt(h.view.Started, h.view.Now)
 	h.stall()
 	require.NoError(t, h.vote(), "it hears nobody")
 
@@ -68,4 +68,25 @@ func TestAValidatorSignsInAStallOnceItsClockHasBeenSetRight(t *testing.T) {
 	peer.stranger = func() bulletin { return bulletin{Calls: []call{h.voice.last}} }
 	peer.pass(1)
 	require.Contains(t, peer.probeTable.who(present, time.Time{}, peer.age), h.address, "nobody hears it")
+}
+
+// The home is a snapshot of ten minutes ago, and the clock is behind that.
+func TestARestoredValidatorDoesNotTakeItsOwnLastBlockForANewOne(t *testing.T) {
+	for name, slowAtItsStart := range map[string]bool{"set back as it runs": false, "slow at its start": true} {
+		t.Run(name, func(t *testing.T) {
+			h := newVoter(t)
+			h.say(returned, 1, 2, 3)
+			h.config.LastBlock = h.view.Now
+			h.comeBack(10 * time.Minute)
+			slow := h.config.LastBlock.Add(-time.Minute)
+			if slowAtItsStart {
+				h.view.Started = slow
+			}
+			started, fresh := h.guard.startedAt(h.view.Started, slow)
+			h.view.Now, h.view.Started, h.view.Moved = slow, started, h.config.LastBlock.After(fresh)
+			h.pass(2 * longEnough)
+			require.Error(t, h.permit(Position{h.height, 1, stepPrevote}))
+			require.True(t, h.absent)
+		})
+	}
 }

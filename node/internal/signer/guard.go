@@ -92,6 +92,7 @@ type Guard struct {
 	presenceFile    presenceFile
 	memo            memoFile
 	looked, woke    time.Time     // see [Guard.noticeGap]
+	fresh           time.Time     // see [Guard.startedAt]
 	up              time.Duration // the machine's, when it looked
 	keyUse          keyUseFile
 	keyIsInUse      chan struct{}
@@ -134,7 +135,7 @@ func New(cfg Config) (*Guard, error) {
 		return nil, fmt.Errorf("the signer's key: %w", err)
 	}
 	cfg.disk = cmp.Or(cfg.disk, new(reader))
-	g := &Guard{chainID: cfg.ChainID, reach: cfg.Reach, confirms: cfg.Confirms, policy: j, keyIsInUse: make(chan struct{}), signStateBackup: readBackup(cfg.disk, cfg.BackupFile, cfg.ChainID, pub)}
+	g := &Guard{chainID: cfg.ChainID, reach: cfg.Reach, confirms: cfg.Confirms, policy: j, fresh: cfg.LastBlock, keyIsInUse: make(chan struct{}), signStateBackup: readBackup(cfg.disk, cfg.BackupFile, cfg.ChainID, pub)}
 	g.signer = timed{cfg.Signer, &g.owedSince}
 	if cfg.recorder != nil {
 		cfg.recorder.beside = g.signStateBackup.draftWith

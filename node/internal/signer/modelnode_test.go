@@ -193,15 +193,16 @@ func (n *modelNode) tick() {
 }
 
 func (n *modelNode) view() view {
-	height, started := n.height(), n.guard.startedAt(timeAt(n.started).Add(time.Microsecond), n.clock())
+	height := n.height()
+	started, fresh := n.guard.startedAt(timeAt(n.started).Add(time.Microsecond), n.clock())
 	v := view{
 		Now: n.clock(), Started: started, Height: height, Validators: n.setAt(height), Next: n.setAt(height + 1),
-		Following: true, Moved: n.last().time.After(started), Genesis: height == 1, NewSet: height > 1 && height == n.lastOld+1,
+		Following: true, Moved: n.last().time.After(fresh), Genesis: height == 1, NewSet: height > 1 && height == n.lastOld+1,
 		Late: n.now > n.due+settleTicks, Locked: n.home.log.locked != nil, Voted: map[address]bool{}, Prevoted: map[int32][]byte{},
 		Turn: Position{height, n.turn.Round, min(n.turn.Step, stepPrevote)},
 	}
 	for _, vote := range n.home.log.votes {
-		if vote.Timestamp.After(v.Started) {
+		if vote.Timestamp.After(fresh) {
 			v.Voted[address(vote.ValidatorAddress)] = true
 		}
 	}
