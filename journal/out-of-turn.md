@@ -17,7 +17,7 @@ The last was built. It asks nothing about the earlier transactions, so there is 
 
 **When it is asked.** A flag at admission was the first idea. It goes stale: once the funds are committed, the spend would still wait behind a flood of heavy transactions, for four blocks each. So the state is read as the block is filled, and only for a transaction that is not the oldest left. With no backlog that is only the few proposals and deposits.
 
-**Those that wait must not starve.** Classes take turns, so two that wait in different classes could each hold the other's pass up, and move one step a block. A pass that goes by age therefore takes whatever came before such a transaction, of any class. The other passes skip it, and give up once they have skipped a block's worth.
+**Those that wait must not starve.** Classes take turns, so two that wait in different classes could each hold the other's pass up, and move one step a block. A pass that goes by age therefore takes whatever came before such a transaction, of any class. The other passes skip it. At first they gave up once they had skipped a block's worth, which hid all that waited behind those ([B180](bug-B180-those-that-wait-hid-the-rest.md)).
 
 | Benchmark, on 3 cores of a host at twice its capacity | 0.4.0, ms | Now, ms |
 |---|---|---|

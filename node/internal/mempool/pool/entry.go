@@ -76,6 +76,7 @@ type entry struct {
 
 	// The last of the queue's proposals that took it, and of their passes that tried to.
 	takenBy, triedBy uint64
+	wasUnpaid        bool // when a pass last asked
 
 	gone   bool  // from the queue
 	primed int64 // the last height at which a simulation was shown it

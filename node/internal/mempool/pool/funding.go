@@ -14,7 +14,7 @@ import (
 
 // mayGo is that rule. A turn that goes by age brings an entry's turn about, if it has the room.
 func (t *turn) mayGo(e *entry) bool {
-	if e.class == heartbeats || t.oldestLeft() == e || t.isPaid(e) {
+	if e.class == heartbeats || t.oldestLeft() == e || t.findsPaid(e) {
 		return true
 	}
 	for t.takes == byAge && t.take(t.oldestLeft()) {
@@ -22,8 +22,20 @@ func (t *turn) mayGo(e *entry) bool {
 			return t.size < t.limit
 		}
 	}
-	t.unpaid += t.weight(e)
 	return false
+}
+
+// findsPaid bounds the work of a pass over a long queue. It asks about every entry once, and again about a block's worth of them.
+func (t *turn) findsPaid(e *entry) bool {
+	if e.wasUnpaid && t.unpaid > t.blockLimits.enough {
+		return false
+	}
+	paid := t.isPaid(e)
+	if !paid && e.wasUnpaid {
+		t.unpaid += t.weight(e)
+	}
+	e.wasUnpaid = !paid
+	return paid
 }
 
 // oldestLeft returns the entry whose turn it is: the block has all that came before it.

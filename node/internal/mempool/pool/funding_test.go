@@ -142,6 +142,24 @@ func TestTransactionsThatAwaitTheirTurnsCannotStarveEachOther(t *testing.T) {
 	require.Less(t, blocks[IDOf(last)], 10, "a quarter of each block goes by age alone")
 }
 
+// Over a block's worth of each class await their turns, behind a busy account's backlog.
+func TestTransactionsThatAwaitTheirTurnsHideNoneBehindThem(t *testing.T) {
+	limits := testLimits
+	limits.BlockBytes = 10 * len(pay(t, 1, 1))
+	c, tooMuch := newChain(t, limits), coins(people.Balance+1)
+	c.submit(stream(t, 200)...)
+	for from := uint64(10); from < 40; from += 2 {
+		c.submit(larkspurtest.Tx(t, people, from, 0, govtypes.NewMsgDeposit(people.Address(from), 1, tooMuch)),
+			larkspurtest.Tx(t, people, from+1, 0, banktypes.NewMsgSend(people.Address(from+1), people.Address(4), tooMuch)))
+	}
+	c.commit(c.proposal()...)
+	ballot, paid := vote(t, 2, 0), pay(t, 3, 0)
+	c.submit(ballot, paid)
+	blocks, _ := c.runAll()
+	require.Zero(t, blocks[IDOf(ballot)])
+	require.Zero(t, blocks[IDOf(paid)])
+}
+
 func TestAPeerIsSentTransactionsInTheOrderOfTheirArrival(t *testing.T) {
 	members, txs := newMembers(t, 3), [][]byte{bulky(t, 2), pay(t, 1, 0), bulky(t, 3), vote(t, 4, 0)}
 	line(members...)

@@ -71,7 +71,7 @@ type turn struct {
 	takes   takes
 	pass    uint64
 	misfits int
-	unpaid  int // the weight of those that had to wait for their turns
+	unpaid  int // the weight of those that it has asked about again, in vain
 }
 
 // propose chooses a block's transactions. Classes take turns, each until the block is so full.
@@ -204,7 +204,7 @@ func (p *proposal) lightestFirst(limit int) {
 }
 
 func (t *turn) isOver() bool {
-	return t.size >= t.limit || t.misfits > maxMisfits || t.unpaid > t.blockLimits.enough
+	return t.size >= t.limit || t.misfits > maxMisfits
 }
 
 // take adds an entry, after any of its signers' that must come before it. It reports whether it did.
