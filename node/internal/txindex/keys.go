@@ -1,8 +1,12 @@
 package txindex
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"slices"
+
+	"example.org/changeover/internal/results"
 )
 
 // unindexedError refuses a search by a key that index-events leaves out, or once did. Such a search would find too little.
@@ -30,14 +34,33 @@ func (x *Log) lacksKeys(p Plan) error {
 		} else if len(x.config.Keys) > 0 && !slices.Contains(x.config.Keys, c.tag) {
 			return unindexedError{tag: c.tag}
 		}
-		places, err := x.places(omittedTerm(tagTerm([]byte(c.tag), p.ofBlocks())), p.within, isAny)
-		if err != nil {
+		var lack error
+		_, err := x.places(omittedTerm(tagTerm([]byte(c.tag), p.ofBlocks())), p.within, func(marked []place) bool {
+			lack = x.findOmission(c.tag, marked)
+			return lack != nil
+		})
+		if err = cmp.Or(err, lack); err != nil {
 			return err
-		} else if len(places) > 0 {
-			return unindexedError{c.tag, places[len(places)-1].height}
 		}
 	}
 	return nil
+}
+
+// findOmission reads the pages, the last first, since anyone can give a value the term of a mark.
+func (x *Log) findOmission(tag string, marked []place) error {
+	slices.SortFunc(marked, func(a, b place) int { return b.compare(a) })
+	return x.visit(context.Background(), marked, func(at place, p page) error {
+		for r := range p.records() {
+			for event := range results.Events(r.result) {
+				for a := range event.Attributes() {
+					if !a.Index && string(event.Type())+"."+string(a.Key) == tag {
+						return unindexedError{tag, at.height}
+					}
+				}
+			}
+		}
+		return nil
+	})
 }
 
 // Names implements [Index].
