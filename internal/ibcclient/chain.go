@@ -28,6 +28,9 @@ const (
 // Chain is one chain, reached through any of several untrusted RPC endpoints. It is safe for
 // concurrent use, and is a gRPC connection: pass it to any module's NewQueryClient.
 type Chain struct {
+	// NoLandmarks, if set before any use, has it do without the headers that the module keeps, as other people's relayers must.
+	NoLandmarks bool
+
 	id        string
 	endpoints []*endpoint
 	preferred atomic.Uint32

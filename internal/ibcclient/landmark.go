@@ -21,6 +21,9 @@ type Landmark struct {
 
 // Landmarks lists them by height, on an endpoint's word. A chain that lacks the module has none. Some may come with an error.
 func (c *Chain) Landmarks(ctx context.Context) (landmarks []Landmark, _ error) {
+	if c.NoLandmarks {
+		return nil, nil
+	}
 	module := types.NewQueryClient(c)
 	history, err := module.History(ctx, &types.QueryHistoryRequest{})
 	if err != nil {

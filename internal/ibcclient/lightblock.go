@@ -41,7 +41,7 @@ func (c *Chain) precedes(ctx context.Context, rpc *rpchttp.HTTP, height int64) b
 
 func (c *Chain) lightBlock(ctx context.Context, height *int64, formerIDs bool) (*cmttypes.LightBlock, error) {
 	return Call(ctx, c, func(ctx context.Context, rpc *rpchttp.HTTP) (*cmttypes.LightBlock, error) {
-		signed, err := signedHeader(ctx, rpc, height)
+		signed, err := c.signedHeader(ctx, rpc, height)
 		if err != nil {
 			return nil, err
 		}
@@ -66,12 +66,12 @@ func (c *Chain) lightBlock(ctx context.Context, height *int64, formerIDs bool) (
 	})
 }
 
-func signedHeader(ctx context.Context, rpc *rpchttp.HTTP, height *int64) (*cmttypes.SignedHeader, error) {
+func (c *Chain) signedHeader(ctx context.Context, rpc *rpchttp.HTTP, height *int64) (*cmttypes.SignedHeader, error) {
 	result, err := rpc.Commit(ctx, height)
 	if err == nil {
 		return &result.SignedHeader, nil
 	}
-	if height != nil && LacksHeight(err) {
+	if height != nil && LacksHeight(err) && !c.NoLandmarks {
 		if kept := keptHeader(ctx, rpc, *height); kept != nil {
 			return kept, nil
 		}

@@ -97,6 +97,7 @@ func (r *relayer) end(c Chain, key []byte) (ibcclient.End, error) {
 	if err != nil {
 		return ibcclient.End{}, err
 	}
+	chain.NoLandmarks = true
 	price, err := sdk.ParseDecCoin(c.GasPrice)
 	if err != nil {
 		return ibcclient.End{}, fmt.Errorf("%s: gas price: %w", c.ID, err)
