@@ -408,7 +408,8 @@ The bugs that are open are in [the README](../README.md#known-issues), each with
 - [What can fail a block, or slow every one](what-can-fail-a-block.md)
 - [Each task takes its own turns among endpoints](turns-among-endpoints.md)
 - [Internal review 36: the core, the links and the operator's tools, at 0.4.0](internal-review-36.md)
-- [Open bugs that have no marked test](open-without-a-test.md)
+- [Internal review 37: the first fixes after 0.4.0](internal-review-37.md)
+- [Open bugs that have no entry of their own](open-bugs.md)
 
 ## Bugs
 
@@ -1241,6 +1242,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [B120. A failure's log was lost, and an interrupted run left its nodes behind](bug-B120-failures-at-the-end-of-ci.md)
 - [B121. Two causes for which the democracy consumer's test failed (U56, U70, U71)](bug-B121-a-deleted-key-in-iavls-cache.md)
 - [B122. Seven packages' tests panicked if a handshake took a second (U74)](bug-B122-a-handshake-of-one-second.md)
+- [B123. The other tests that have failed by chance](bug-B123-the-other-tests-that-fail-by-chance.md)
 - [B140. The view passed on broadcasts that it had not read](bug-B140-the-view-lost-coins.md)
 - [B141. The view's JSON was not a node's](bug-B141-the-views-json-lacked-fields.md)
 - [B142. One lying endpoint kept its turn, and a client expired](bug-B142-a-liar-kept-its-turn.md)
@@ -1264,3 +1266,8 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [B168. A joiner that takes a state from before SDK 0.54 is stuck (open)](bug-B168-a-join-before-sdk-054.md)
 - [B169. `join` downloads a snapshot for ever if the disk is too small (open)](bug-B169-a-disk-too-small-for-a-snapshot.md)
 - [B170. A needed validator that has executed an upgrade's block cannot repair itself (open)](bug-B170-a-needed-validator-at-an-upgrade.md)
+- [B179. A clock that was behind freed restored validators, and they forked](bug-B179-a-slow-clock-freed-restored-validators.md)
+- [B180. Transactions that awaited their turns hid all behind them](bug-B180-those-that-wait-hid-the-rest.md)
+- [B181. One transaction ended all searches by a key](bug-B181-a-forged-mark-in-the-index.md)
+- [B182. Sentries left too soon, and a relay needed a folder that was not there](bug-B182-sentries-that-left-too-soon.md)
+- [B183. A rehearsal's relayers used headers that real ones cannot read](bug-B183-a-rehearsals-relayer-knew-too-much.md)

@@ -8,4 +8,4 @@
 
 **Not fixed,** and nothing was tried yet. The offer's count of chunks gives the size beforehand. Only a configured peer's word should end the join.
 
-**Test.** None yet.
+**Test.** `TestAJoinEndsIfAListedPeersSnapshotIsTooLargeForTheDisk` is marked as expected to fail.

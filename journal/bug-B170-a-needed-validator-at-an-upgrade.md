@@ -8,4 +8,4 @@
 
 **Not fixed,** and nothing was tried yet. To need no operator, take the state of U-1, which header U proves, and execute U.
 
-**Test.** None yet.
+**Test.** `TestANeededValidatorThatHasExecutedAnUpgradesBlockRepairsItself` is marked as expected to fail.

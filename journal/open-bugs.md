@@ -1,6 +1,6 @@
-# Open bugs that have no marked test
+# Open bugs that have no entry of their own
 
-10 January 2027. An internal review of 0.4.0 read the journal for faults that no list had, and named them U1 to U83. Others ran the real programs. Those that are still open are now in the README's known issues, so that no user need read the journal to learn of them. The ones below still lack a test that is marked as expected to fail. A name with "rest" is what the entry of that name left.
+10 January 2027. An internal review of 0.4.0 read the journal for faults that no list had, and named them U1 to U83. Others ran the real programs. Those that are still open are now in the README's known issues, so that no user need read the journal to learn of them. That list says which have a test that is marked as expected to fail. A name with "rest" is what the entry of that name left.
 
 Bug entries numbered U1 to U21 in this journal are older, and are of other bugs.
 
@@ -12,13 +12,13 @@ Nothing was tried yet for these.
 |---|---|---|
 | B171 | After a SIGTERM, a stock full node has a block, but `tx` finds none of its 300 payments. Random runs met it twice. | CometBFT stops the indexer before consensus, and no start indexes the block again. |
 | B172 | After an amendment of pay, `status` and the doctor say that a healthy client needs the handoff header. | `Gatherer.readHandoffs` lists every swap, even one that changed no power. |
-| B173 | Under staking, the view gives zero tokens for a leaver's last two blocks, and `jailed = false` for one removed on notice. | `addStaked` zeroes the power under any source, and only `addFormer` looks at removals. |
+| B173 | The view shows no missed blocks for an overlap's old validator. B148 fixed its other answers about leavers. | Not traced |
 | B174 | Once a member names x/gov's account as its payee, `propose check` fails every amendment, which passes all the same. | The tool takes every module's account for blocked. |
 | B175 | After a partition of 186 s, a stock chain stayed stalled for 65 to 69 s more. After 520 s, it was 177 s. | CometBFT dials persistent peers ever less often. |
 | B176 | One failed sync during block sync ends a node on the chunked store. | `Store.Commit` panics, and only consensus recovers that. |
 | B177 | `edit-validator --name` takes `Cedar` with a zero-width space, or `cedar`, beside a `Cedar`. | The module compares names otherwise than the tool. |
 | B178 | At 250 ms a block, the swap came 1.7 s after the arming. | `Progress.expectedHandoff` turns the 3 s into a count of blocks. |
-| K4-24 | One client's late first payments had 16 of another's 60 refused, on an idle node. 0.3.0 had fixed it. | The pool counts the wait for a predecessor as overload. |
+| K4-24 | One client's late first payments had 16 of another's 60 refused, on an idle node. 0.3.0 had fixed it. | The door counts payments that wait for a predecessor as a queue. |
 
 ## Described elsewhere
 
