@@ -74,7 +74,8 @@ func (s *Sender) stayer(limit *time.Timer) func(Tip, Status) bool {
 	say := func(message string) func() { return sync.OnceFunc(func() { s.cfg.Log.Info(message) }) }
 	saySigning := say("Signing a few more blocks before stopping, since the chain would stall without this validator")
 	sayCarrying := say("Staying until the new set has committed a block, since it may need the old set's last one from this node. SIGKILL stops the node at once")
-	inStall := s.cfg.Node.Tip().Overdue // so this may be the restart of a sentry that would end it
+	atStop := s.cfg.Node.Tip()
+	inStall := time.Since(atStop.Committed) > gossipTime+noticeBlocks*atStop.Pace // so this may be the restart of a sentry that would end it
 	return func(now Tip, status Status) bool {
 		switch {
 		case now.Halted:
@@ -88,7 +89,7 @@ func (s *Sender) stayer(limit *time.Timer) func(Tip, Status) bool {
 			return true
 		case status.MustStay:
 			saySigning()
-		case isRelay(status) && (status.LeaversStay || status.Pending && !inStall): // earlier leavers' turns may hold up the notice
+		case isRelay(status) && (status.LeaversStay || status.Pending && !atStop.Overdue): // earlier leavers' turns may hold up the notice
 		case !s.cfg.CarriesLastBlock || !status.ChangingHands:
 			return false
 		}
