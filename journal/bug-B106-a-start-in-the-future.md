@@ -12,4 +12,4 @@ To move the start back by the size of the step was weighed. A right clock that i
 
 **Test.** `TestAValidatorSignsInAStallOnceItsClockHasBeenSetRight` failed before. In the review's script, with a restart two hours ahead, blocks now come 4 s after the quorum is back.
 
-**Cost.** None.
+**Cost.** It let restored validators fork, until [B179](bug-B179-a-slow-clock-freed-restored-validators.md).

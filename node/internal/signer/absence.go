@@ -82,7 +82,7 @@ func (g *Guard) recollectPresence(cfg Config) {
 		j.watchedHalt = last.Halt
 	}
 	// A clock that has gone back can measure nothing.
-	j.absent = !last.Time.IsZero() && (cfg.Launched.Sub(last.Time) > longestAbsence || time.Until(last.Time) > longestAbsence)
+	j.absent = !last.Time.IsZero() && (cfg.Launched.Sub(last.Time) > longestAbsence || time.Until(last.Time) > presenceEvery)
 }
 
 // recallMemo reports whether the machine knows of a signature that the home lacks. That counts as if a peer had shown it, and the home as a copy does.

@@ -90,3 +90,14 @@ func TestARestoredValidatorDoesNotTakeItsOwnLastBlockForANewOne(t *testing.T) {
 		})
 	}
 }
+
+func TestAClockThatIsBehindTheHomesRecordShowsNoQuickRestart(t *testing.T) {
+	for behind, signs := range map[time.Duration]bool{-time.Second: true, time.Minute: false} {
+		h := newVoter(t)
+		h.say(returned, 1, 2, 3)
+		h.view.Now = time.Now().Add(behind)
+		h.pass(1)
+		h.comeBack(-behind)
+		require.Equal(t, signs, h.permit(Position{h.height, 1, stepPrevote}) == nil, h.why)
+	}
+}
