@@ -1193,6 +1193,10 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [B22. Old evidence at the handoff stopped every new validator](bug-B22-old-evidence-at-the-handoff.md)
 - [B23. After a handoff to stock nodes, an old validator could not be punished](bug-B23-old-validators-beyond-punishment.md)
 - [B25. A state-synced stock node cannot bear evidence from before its snapshot](bug-B25-stock-nodes-without-the-header.md)
+- [B26. A report slashed old stake for ever](bug-B26-a-report-after-pruning.md)
+- [B27. A key's second offence stayed pending, and silenced our proposers](bug-B27-a-second-offence-stayed-pending.md)
+- [B28. On SDK 0.55, a staker that rotated its key could not be reported](bug-B28-a-rotated-key-could-not-be-reported.md)
+- [B29. Evidence in an upgrade's block silences a mixed chain's stock proposers](bug-B29-evidence-in-an-upgrades-block.md)
 - [B40. Stock nodes on a list never came back from the upgrade to SDK 0.54](bug-B40-equal-powers-and-sdk-054.md)
 - [B41. A gas estimate during state sync stopped a stock joiner](bug-B41-a-gas-estimate-during-state-sync.md)
 - [B42. Our tools told a validator to leave while the chain needed it](bug-B42-told-to-leave-while-needed.md)

@@ -8,7 +8,7 @@
 - If fewer have it, the others refuse their proposals until the evidence expires, so blocks are slower.
 - A node without the header hangs up on a peer each time that it gossips the piece.
 
-Our nodes drop such a piece once it has been reported, which ends the last two for them. The offender is punished in each case. The chain goes on, since a quorum has passed each block, but with less slack.
+Our nodes drop such a piece once its key has been punished ([B27](bug-B27-a-second-offence-stayed-pending.md)), which ends the last two for them. The offender is punished in each case. The chain goes on, since a quorum has passed each block, but with less slack.
 
 **Cause.** CometBFT's pool needs the header, an application cannot give it one, and a proposer cannot leave a pending piece out.
 

@@ -33,6 +33,10 @@ func (AppModule) AutoCLIOptions() *autocliv1.ModuleOptions {
 			{RpcMethod: "KeyRotations", Short: "List the listed keys that have been replaced"},
 			{RpcMethod: "Profiles", Short: "List what validators have changed of their own listings, and who has resigned"},
 			{RpcMethod: "DoubleVotes", Short: "List the double votes that transactions have reported"},
+			{
+				RpcMethod: "Answered", Use: "answered [hex-address] [height]", Short: "Show whether a key has been punished for what it signed at a height",
+				PositionalArgs: []*autocliv1.PositionalArgDescriptor{{ProtoField: "address"}, {ProtoField: "height"}},
+			},
 			{RpcMethod: "History", Short: "List every changeover, or a page of them"},
 			{
 				RpcMethod: "PastValidators", Use: "past-validators [height] [validators-hash]", Short: "Show the validator set of a past height",

@@ -32,6 +32,7 @@ type testNode struct {
 	key    cmttypes.MockPV
 	dbs    map[string]dbm.DB
 	app    abci.Application
+	module module
 	states sm.Store
 	blocks *cmtstore.BlockStore
 	state  sm.State
@@ -46,6 +47,7 @@ func newTestNode(t *testing.T) *testNode {
 		ChainID: "test", GenesisTime: time.Now(), Validators: []cmttypes.GenesisValidator{{PubKey: n.key.PrivKey.PubKey(), Power: 10}},
 	}))
 	require.NoError(t, n.states.Save(n.state))
+	n.module.offender = n.key.PrivKey.PubKey().Address()
 	n.start()
 	for range 3 {
 		n.commit()
@@ -60,7 +62,7 @@ func (n *testNode) start() {
 	must(open(&cmtconfig.DBContext{ID: "blockstore"}))
 	must(open(&cmtconfig.DBContext{ID: "state"}))
 	n.stock = must(cmtevidence.NewPool(must(open(&cmtconfig.DBContext{ID: "evidence"})), n.states, n.blocks))
-	n.EvidencePool, n.app = n.stock, n.Abstain(abci.NewBaseApplication())
+	n.EvidencePool, n.app = n.stock, n.Abstain(&n.module)
 }
 
 // replay adds a block as CometBFT does after a crash, unknown to the pool.
@@ -82,6 +84,7 @@ func (n *testNode) replay(evidence ...cmttypes.Evidence) {
 
 func (n *testNode) commit(evidence ...cmttypes.Evidence) {
 	n.replay(evidence...)
+	must(n.app.Commit(n.t.Context(), &abci.RequestCommit{}))
 	n.Update(n.state, evidence)
 }
 

@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"slices"
 
@@ -48,10 +49,17 @@ func offencesIn(evidence cmttypes.Evidence) (all []offence) {
 type offences struct {
 	pending   map[string]cmttypes.Evidence // by its key
 	committed *recent.Set[offence]
+	answered  map[string][]types.QueryAnsweredResponse // by offender
 }
 
 func newOffences() offences {
-	return offences{map[string]cmttypes.Evidence{}, recent.New[offence](cmttypes.MaxVotesCount)}
+	return offences{map[string]cmttypes.Evidence{}, recent.New[offence](cmttypes.MaxVotesCount), map[string][]types.QueryAnsweredResponse{}}
+}
+
+// isPunished is given the height of the offence's piece, which for a false header is the one that the client trusted.
+func (o offences) isPunished(one offence, height int64) bool {
+	return o.committed.Has(one) ||
+		slices.ContainsFunc(o.answered[one.offender], func(a types.QueryAnsweredResponse) bool { return a.FirstHeight <= height && height <= a.LastHeight })
 }
 
 // want fails unless a piece tells of a new offence, by somebody who has room for one.
@@ -65,7 +73,7 @@ func (o offences) want(evidence cmttypes.Evidence) error {
 	refusal := errNothingNew
 	for _, one := range offencesIn(evidence) {
 		switch others := waiting[one.offender]; {
-		case o.committed.Has(one) || slices.Contains(others, one):
+		case o.isPunished(one, evidence.Height()) || slices.Contains(others, one):
 		case len(others) >= mostPending:
 			refusal = errTooMany
 		default:
@@ -75,30 +83,50 @@ func (o offences) want(evidence cmttypes.Evidence) error {
 	return refusal
 }
 
-// spent lists the pending pieces whose offences have all been punished, by a variant or by a report. Peers would never take them.
+// spent lists the pending pieces whose offences have all been punished, by another piece or by a report. Peers would never take them.
 func (p *poolDB) spent() (list cmttypes.EvidenceList) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, piece := range p.known.pending {
-		if !slices.ContainsFunc(offencesIn(piece), func(one offence) bool { return !p.known.committed.Has(one) }) {
+		if !slices.ContainsFunc(offencesIn(piece), func(one offence) bool { return !p.known.isPunished(one, piece.Height()) }) {
 			list = append(list, piece)
 		}
 	}
 	return list
 }
 
-// FinalizeBlock notes the offences that the module has taken from transactions.
-func (a abstainer) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
-	res, err := a.Application.FinalizeBlock(ctx, req)
-	// Free transactions end a block, so payments need not be read.
-	for i := len(req.Txs) - 1; err == nil && i >= 0 && types.IsHeartbeatTx(req.Txs[i]); i-- {
-		if report := types.DoubleVoteIn(req.Txs[i]); report != nil && res.TxResults[i].IsOK() {
-			if vote, _, malformed := report.Votes(); malformed == nil {
-				a.pool.db.known.committed.Add(offence{string(vote.ValidatorAddress), vote.Height, false})
+// Commit asks the module about the pending pieces, since it punishes a key once for many heights, and on reports that are in no block's evidence.
+func (a abstainer) Commit(ctx context.Context, req *abci.RequestCommit) (*abci.ResponseCommit, error) {
+	res, err := a.Application.Commit(ctx, req)
+	if err != nil {
+		return res, err
+	}
+	db := a.pool.db
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	for _, piece := range db.known.pending {
+		for _, one := range offencesIn(piece) {
+			if db.known.isPunished(one, piece.Height()) {
+				continue
 			}
+			heights := a.answered(ctx, one.offender, piece.Height())
+			if heights.LastHeight == 0 {
+				break
+			}
+			db.known.answered[one.offender] = append(db.known.answered[one.offender], heights)
 		}
 	}
-	return res, err
+	return res, nil
+}
+
+// answered gives no heights if the module cannot say, as on a chain that has yet to adopt it.
+func (a abstainer) answered(ctx context.Context, offender string, height int64) (heights types.QueryAnsweredResponse) {
+	question, _ := (&types.QueryAnsweredRequest{Address: hex.EncodeToString([]byte(offender)), Height: height}).Marshal() // it cannot fail
+	res, err := a.Query(ctx, &abci.RequestQuery{Path: "/changeover.v1.Query/Answered", Data: question})
+	if err != nil || res.IsErr() || heights.Unmarshal(res.Value) != nil {
+		return types.QueryAnsweredResponse{}
+	}
+	return heights
 }
 
 // AddEvidence serves broadcast_evidence. A variant succeeds, as a copy does, since its offence will be punished.

@@ -1,14 +1,18 @@
 package evidence
 
 import (
+	"context"
+	"encoding/hex"
 	"testing"
 	"time"
 
 	dbm "github.com/cometbft/cometbft-db"
 	abci "github.com/cometbft/cometbft/abci/types"
+	cmtevidence "github.com/cometbft/cometbft/evidence"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/testing/knownbug"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -150,11 +154,59 @@ func TestAPieceIsDroppedOnceItsOffenceIsPunishedOtherwise(t *testing.T) {
 	n.commit(variants(first, 1)...)
 	require.Equal(t, []cmttypes.Evidence{second}, n.toPropose())
 
-	report := must(types.FreeTx(must(types.NewMsgDoubleVote(second.(*cmttypes.DuplicateVoteEvidence)))))
-	must(n.app.FinalizeBlock(t.Context(), &abci.RequestFinalizeBlock{Txs: [][]byte{report}}))
+	n.module.answered = types.QueryAnsweredResponse{FirstHeight: 2, LastHeight: 2}
 	n.commit()
 	n.gossip(first, second)
 	require.Empty(t, n.toPropose())
 	require.Nil(t, n.stock.EvidenceFront())
 	require.True(t, n.prevotes(first, second), "no block has had either")
+}
+
+// module has punished one key for some heights.
+type module struct {
+	abci.BaseApplication
+	offender []byte
+	answered types.QueryAnsweredResponse
+}
+
+func (m *module) Query(_ context.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
+	var asked types.QueryAnsweredRequest
+	if err := asked.Unmarshal(req.Data); err != nil || req.Path != "/changeover.v1.Query/Answered" {
+		return &abci.ResponseQuery{Code: 1}, err
+	}
+	if asked.Address != hex.EncodeToString(m.offender) || asked.Height < m.answered.FirstHeight || asked.Height > m.answered.LastHeight {
+		return &abci.ResponseQuery{}, nil
+	}
+	return &abci.ResponseQuery{Value: must(m.answered.Marshal())}, nil
+}
+
+func TestEveryPieceForWhichAKeyHasAnsweredIsDropped(t *testing.T) {
+	n := newTestNode(t)
+	n.commit()
+	n.commit()
+	earlier, second, third, later := n.reported(1), n.reported(2), n.reported(3), n.reported(5)
+	n.module.answered = types.QueryAnsweredResponse{FirstHeight: 2, LastHeight: 4}
+	n.commit()
+	n.gossip(second, third, n.doubleSign(4))
+	require.Equal(t, []cmttypes.Evidence{earlier, later}, n.toPropose())
+
+	n.start()
+	n.gossip(second)
+	n.commit()
+	require.Equal(t, []cmttypes.Evidence{earlier, later}, n.toPropose())
+	require.True(t, n.prevotes(second), "a stock proposer cannot leave it out")
+}
+
+// Every node replays an upgrade's block.
+func TestAStockProposerIsHeardAfterAReplayedBlockWithEvidence(t *testing.T) {
+	if knownbug.Open(t, "B29", "the stock node's proposal is refused") {
+		return
+	}
+	n, stockDB := newTestNode(t), dbm.NewMemDB()
+	evidence := n.reported(2)
+	require.NoError(t, must(cmtevidence.NewPool(stockDB, n.states, n.blocks)).AddEvidence(evidence))
+	n.replay(evidence)
+	n.start()
+	proposed, _ := must(cmtevidence.NewPool(stockDB, n.states, n.blocks)).PendingEvidence(-1)
+	require.True(t, n.prevotes(proposed...), "the stock node's proposal is refused")
 }

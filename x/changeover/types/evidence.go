@@ -26,14 +26,6 @@ func NewMsgDoubleVote(evidence *cmttypes.DuplicateVoteEvidence) (*MsgDoubleVote,
 	return &MsgDoubleVote{Validator: sdk.AccAddress(evidence.VoteA.ValidatorAddress).String(), Evidence: encoded}, err
 }
 
-// DoubleVoteIn returns a transaction's report, valid or not, or nil if it is no such transaction.
-func DoubleVoteIn(tx []byte) *MsgDoubleVote {
-	if report := new(MsgDoubleVote); readFree(tx, report) {
-		return report
-	}
-	return nil
-}
-
 // Votes checks that the two conflict, and no signature.
 func (m *MsgDoubleVote) Votes() (a, b *cmttypes.Vote, _ error) {
 	if len(m.Evidence) > longestDoubleVote { // nobody pays for its size

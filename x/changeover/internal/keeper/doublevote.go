@@ -14,7 +14,7 @@ import (
 	"example.org/changeover/x/changeover/types"
 )
 
-// DoubleVote reports two conflicting votes. It is free, so whatever a stranger can send is refused before a past set is worked out.
+// DoubleVote reports two conflicting votes. It is free, so a past set is worked out for no stranger, unless the key is nowhere else.
 func (k *Keeper) DoubleVote(goCtx context.Context, msg *types.MsgDoubleVote) (*types.MsgDoubleVoteResponse, error) {
 	ctx := sdk.UnwrapSDKContext(goCtx)
 	a, b, err := msg.Votes()
@@ -22,7 +22,7 @@ func (k *Keeper) DoubleVote(goCtx context.Context, msg *types.MsgDoubleVote) (*t
 		return nil, err
 	}
 	offender := types.AddressOf(a.ValidatorAddress)
-	key, err := k.keyOfAnySigner(ctx, offender)
+	key, err := k.keyOfAnySigner(ctx, offender, a.Height)
 	if err != nil {
 		return nil, err
 	}
@@ -67,8 +67,9 @@ type verifier interface {
 	VerifySignature(message, signature []byte) bool
 }
 
-// keyOfAnySigner finds the key of a validator, past or present. Those that left while staking was in power are known to x/slashing alone.
-func (k *Keeper) keyOfAnySigner(ctx sdk.Context, address handoff.Address) (verifier, error) {
+// keyOfAnySigner finds the key of a validator, past or present. Those that left while staking was in power are known to x/slashing,
+// unless they were rotated away from: then only the set of the offence's height has them.
+func (k *Keeper) keyOfAnySigner(ctx sdk.Context, address handoff.Address, height int64) (verifier, error) {
 	if former, err := stored.OrNil(k.former.Get(ctx, address[:])); err != nil {
 		return nil, err
 	} else if former != nil {
@@ -83,7 +84,13 @@ func (k *Keeper) keyOfAnySigner(ctx sdk.Context, address handoff.Address) (verif
 	if err != nil {
 		return nil, err
 	}
-	for _, m := range types.SetOf(activeSet.Validators).Only(handoff.AddressSet{address: true}) {
+	set := types.SetOf(activeSet.Validators)
+	if !set.Has(address) && k.ownStaking != nil && k.ownStaking.Knows(ctx, address[:]) {
+		if set, err = k.setAt(ctx, height); err != nil {
+			return nil, err
+		}
+	}
+	for _, m := range set.Only(handoff.AddressSet{address: true}) {
 		return types.KeyOf(m).Parse()
 	}
 	return nil, types.ErrEvidence.Wrapf("the chain knows no validator %s", consAddress(address))

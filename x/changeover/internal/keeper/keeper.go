@@ -35,6 +35,8 @@ type OwnStaking interface {
 	Penalty(ctx context.Context) (math.LegacyDec, error)
 	// Coin is bond_denom. The bonded stake is stranded if its pool holds it in another coin: a slash then has nothing to burn, and fails.
 	Coin(ctx context.Context) (denom string, stranded bool, _ error)
+	// Knows is true of a validator's key, and of one that it has rotated away from and still answers for.
+	Knows(ctx sdk.Context, address sdk.ConsAddress) bool
 }
 
 // ConsensusParams holds the chain's consensus parameters.
@@ -114,7 +116,7 @@ type Keeper struct {
 	handoffHeaders collections.Map[int64, []byte]          // and those of bridges
 	bridges        collections.Map[int64, types.Bridge]
 	bridgedSet     collections.Item[types.BridgedSet]
-	// These are for evidence in transactions, of which a new genesis takes none from before its firstHeight.
+	// These are for evidence in transactions, which is refused below firstHeight: that of the genesis, or of the last record pruned.
 	reports       collections.Map[charge, types.Offence]
 	answered      collections.Map[charge, int64] // up to this height
 	doubleVotes   collections.Map[charge, []byte]

@@ -54,7 +54,7 @@ func (k *Keeper) migrations() map[uint64][]func(sdk.Context) error {
 		// A followed chain's entries have no proven stake, so they are outdated, and couriers prove them again.
 		2: {k.lists.Index, k.doubtUnseated},
 		3: {k.rebuildInfos, k.keepTxRules, k.rememberListed},
-		4: {k.migrateSources, k.barConvicted, k.lists.Profiles.IndexWaiting},
+		4: {k.migrateSources, k.barConvicted, k.lists.Profiles.IndexWaiting, k.refusePruned},
 	}
 }
 

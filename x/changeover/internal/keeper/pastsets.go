@@ -51,6 +51,7 @@ func (k *Keeper) recordChange(ctx sdk.Context, given, next handoff.Set) error {
 	return k.setChanges.Set(ctx, height, change)
 }
 
+// pruneChanges also ends reports of the heights before each record that it removes, to which the next would give a false time and set.
 func (k *Keeper) pruneChanges(ctx sdk.Context) error {
 	unbonding, err := k.unbondingTime(ctx)
 	if err != nil {
@@ -66,7 +67,7 @@ func (k *Keeper) pruneChanges(ctx sdk.Context) error {
 	})
 	for _, height := range expired {
 		if err == nil {
-			err = errors.Join(k.setChanges.Remove(ctx, height), k.removeBridge(ctx, height-1))
+			err = errors.Join(k.setChanges.Remove(ctx, height), k.removeBridge(ctx, height-1), k.refuseBefore(ctx, height))
 		}
 	}
 	return err

@@ -60,8 +60,11 @@ func (k *Keeper) dateOffence(ctx sdk.Context, height int64, signed time.Time) (a
 	if err != nil {
 		return at, err
 	}
-	if height < first || height > ctx.BlockHeight() {
+	switch {
+	case height > ctx.BlockHeight():
 		return at, types.ErrEvidence.Wrapf("this chain has no block %d", height)
+	case height < first:
+		return at, types.ErrEvidence.Wrapf("this chain has no block %d on record: it is too old for its validators to answer for it", height)
 	}
 	latest, near, err := k.timeAfter(ctx, height)
 	if err != nil {
@@ -75,6 +78,40 @@ func (k *Keeper) dateOffence(ctx sdk.Context, height int64, signed time.Time) (a
 		err = types.ErrEvidence.Wrapf("block %d is too old for its validators to answer for it", height)
 	}
 	return at, err
+}
+
+// refuseBefore ends reports of earlier heights, for good.
+func (k *Keeper) refuseBefore(ctx sdk.Context, height int64) error {
+	if first, err := stored.OrZero(k.firstHeight.Get(ctx)); err != nil || height <= first {
+		return err
+	}
+	return k.firstHeight.Set(ctx, height)
+}
+
+// refusePruned is a step to version 5. Version 4 did not note what it had pruned, but a handoff or a change of scale
+// from before the oldest record shows that the set which would stand in for the earlier heights is not theirs.
+func (k *Keeper) refusePruned(ctx sdk.Context) error {
+	oldest := ctx.BlockHeight()
+	err := k.setChanges.Walk(ctx, nil, func(height int64, _ types.SetChange) (stop bool, _ error) {
+		oldest = height
+		return true, nil
+	})
+	if err != nil {
+		return err
+	}
+	history, err := k.historySince(ctx, oldest-1)
+	if err != nil {
+		return err
+	}
+	if inPower, found := history.InPowerAt(oldest - 1); found {
+		err = k.refuseBefore(ctx, inPower.HandoffHeight+1)
+	}
+	var rescaled int64
+	unread := k.scales.Walk(ctx, new(collections.Range[int64]).EndExclusive(oldest).Descending(), func(height, _ int64) (stop bool, _ error) {
+		rescaled = height
+		return true, nil
+	})
+	return errors.Join(err, unread, k.refuseBefore(ctx, rescaled))
 }
 
 // hasExpired is the rule of CometBFT and of x/evidence.

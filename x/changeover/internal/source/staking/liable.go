@@ -13,6 +13,12 @@ import (
 
 var _ types.Staked = (*Source)(nil)
 
+// Knows reports whether a validator answers for a key.
+func (s *Source) Knows(ctx sdk.Context, address sdk.ConsAddress) bool {
+	_, err := family.ValidatorThatSigned(ctx, s.Staking, address)
+	return err == nil
+}
+
 // LiablePower counts the validator's tokens, and the entries that staking would slash. Staking takes its share of an offence's
 // power from those entries, and all the rest from the present delegators: with any more, they would pay for stake that has gone.
 func (s *Source) LiablePower(ctx sdk.Context, address sdk.ConsAddress, height int64) (int64, error) {
