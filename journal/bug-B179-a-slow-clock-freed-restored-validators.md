@@ -17,8 +17,12 @@
 
 **Cost.** A validator whose clock is behind its last block no longer signs at once. It waits as after any other start. One whose clock went back by over 30 s across a restart is treated as long absent, so in a stall it can need the override.
 
-**The review's script** no longer shows a fork when the clock is set back, or starts 67 minutes slow. **It still does when the clock starts eleven minutes slow,** a minute more than the snapshot's age, of which the script's own steps use up a part. By our reading the home then looks like one that has just crashed. No margin closes that, since a clock can be slow by exactly that age. It is [K7](bug-K7-restored-whole.md).
+**A second wrong guess.** After the first fix, the script still forked with a clock that started eleven minutes slow. We put that down to K7, since it passed at 67 minutes. [The next review](internal-review-38.md) showed that the node never gave the guard its last block's time: the field was zero at every real start, and the unit test set it by hand. At 67 minutes the validator did sign, and only `block_time_tolerance` kept a block from coming. The time now comes from the block store. Both reviews' scripts then withhold, with clocks 11 and 60 minutes slow, and with a last block that is stored but not executed. No Go test covers that wiring, since it needs a process with a wrong clock.
 
-**Left.** A node with a slow clock still takes a block for new if it gets that only after its start, as from a peer that was restored from a slightly later snapshot. That was not run, and has no test.
+**Left,** with no tests:
+
+- A clock that is slow by about the snapshot's age hides it. That is [K7](bug-K7-restored-whole.md).
+- By reading, a slow clock still takes for new what is later than the home's last block: votes in its own log, or a block from a peer that was restored from a later snapshot.
+- B106 is back for remote signers, as in 0.4.0. After a fast clock is set right, such a node claims no lease until it is restarted. To let the second time follow the clock back would mend that, and widen the line above. We chose the stall.
 
 **Test.** `TestARestoredValidatorDoesNotTakeItsOwnLastBlockForANewOne`. Both of its cases fail if the two times are one. `TestAClockThatIsBehindTheHomesRecordShowsNoQuickRestart` failed with the old margin.

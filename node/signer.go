@@ -38,10 +38,13 @@ func (f *follower) openSigner() (*signer.Guard, error) {
 		return signer.Reach{Proven: now.View.Proven, Commit: f.peers.Proof(), Unasked: !now.Surveyed, Halted: now.Halted}
 	}
 	config.WatchLease = f.app.WatchLease
-	config.UpgradeHeight, config.LastBlock = appstore.HaltedForUpgrade(f.Home), f.tip.Last().Time
+	config.UpgradeHeight = appstore.HaltedForUpgrade(f.Home)
 	_, blocks, err := f.Recovery.CometStores()
 	if err != nil {
 		return nil, err
+	}
+	if last := blocks.LoadBlockMeta(blocks.Height()); last != nil {
+		config.LastBlock = last.Header.Time
 	}
 	if blocks.Height() == f.tip.Last().Height+1 {
 		config.Unexecuted = blocks.Height()

@@ -60,7 +60,7 @@ type Config struct {
 	// Launched, if set, is when the process began, and has the guard measure the node's absence.
 	Launched time.Time
 	Machine  Machine
-	// LastBlock is the time of the last that the node has executed.
+	// LastBlock is the time of the last that the node has stored.
 	LastBlock time.Time
 	// UpgradeHeight is that of the last upgrade for which the node halted. Unexecuted is a block that it has
 	// stored and not executed, which is all that a halt under an earlier binary may have left. Either may be zero.
