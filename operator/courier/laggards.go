@@ -55,13 +55,24 @@ func (l laggards) judge(ctx context.Context, headers []*cmttypes.Header, now tim
 func (l *lag) update(ctx context.Context, chain *ibcclient.Chain, endpoint int, own *cmttypes.Header, others []*cmttypes.Header, now time.Time) {
 	if l.lacks == nil {
 		l.since = now
-	} else if now.Sub(l.since) > min(pardonAfterLags*l.by, pardonEvery) {
-		l.lacks, l.nextProof = nil, now.Add(time.Duration(len(others))*surveyEvery)
+	} else if l.isPardoned(now) {
+		if l.prove(ctx, chain, endpoint, own, others, now); l.isPardoned(now) { // the lag of one that is stuck has grown meanwhile
+			l.lacks, l.nextProof = nil, now.Add(time.Duration(len(others))*surveyEvery)
+		}
 	}
 	if isFarAhead(l.lacks, own) || now.Before(l.nextProof) {
 		return
 	}
 	l.lacks = nil
+	l.prove(ctx, chain, endpoint, own, others, now)
+}
+
+func (l *lag) isPardoned(now time.Time) bool {
+	return now.Sub(l.since) > min(pardonAfterLags*l.by, pardonEvery)
+}
+
+// prove notes the lag, if another endpoint shows it.
+func (l *lag) prove(ctx context.Context, chain *ibcclient.Chain, endpoint int, own *cmttypes.Header, others []*cmttypes.Header, now time.Time) {
 	for _, other := range rand.Perm(len(others)) {
 		if !isFarAhead(others[other], own) {
 			continue

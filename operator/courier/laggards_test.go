@@ -69,3 +69,21 @@ func TestALagOfSecondsCostsAnEndpointItsTurnsForMinutes(t *testing.T) {
 	require.True(t, judged(inFrontOf(t, node.RPC, func(q *question) any { return map[string]any{"header": "overloaded"}[q.Method] }), 0), "a failure acquits it")
 	require.False(t, judged(node.RPC, 0), "it had only answered sooner than the other")
 }
+
+func TestAnEndpointThatHasFallenFurtherBehindGetsNoTurnYet(t *testing.T) {
+	t.Parallel()
+	node := ibcclienttest.Start(t, "alder-1")
+	old, err := node.Latest(t.Context())
+	require.NoError(t, err)
+	node.WaitBlocks(3)
+	newest, err := node.Latest(t.Context())
+	require.NoError(t, err)
+	chain, err := ibcclient.Dial(node.ID(), stuckAt(t, node.RPC, old.Height), stuckAt(t, node.RPC, newest.Height))
+	require.NoError(t, err)
+	behind, began := newLaggards(chain), time.Now()
+	for _, passed := range []time.Duration{0, 5 * time.Minute} {
+		old.Time = newest.Time.Add(-10*time.Second - passed)
+		behind.judge(t.Context(), []*cmttypes.Header{old, newest}, began.Add(passed))
+		require.NotNil(t, behind.lags[0].lacks, passed)
+	}
+}
