@@ -176,6 +176,7 @@ func (v *View) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	isWeb, path := v.grpcWeb.IsGrpcWebRequest(r), cleanPath(r.URL.Path)
 	switch {
 	case r.URL.Path != "" && r.URL.Path != path: // as a node does. A proxy before it might follow the dots to any route.
+		allowBrowsers(w)
 		http.Redirect(w, r, (&url.URL{Path: path, RawQuery: r.URL.RawQuery}).String(), http.StatusTemporaryRedirect)
 		return
 	case isWeb && answers[path] != nil:
