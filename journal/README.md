@@ -410,6 +410,7 @@ The bugs that are open are in [the README](../README.md#known-issues), each with
 - [Internal review 36: the core, the links and the operator's tools, at 0.4.0](internal-review-36.md)
 - [Internal review 37: the first fixes after 0.4.0](internal-review-37.md)
 - [Open bugs that have no entry of their own](open-bugs.md)
+- [Internal review 38: couriers, the view, and the fixes of the fixes](internal-review-38.md)
 
 ## Bugs
 
@@ -1275,3 +1276,5 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [B181. One transaction ended all searches by a key](bug-B181-a-forged-mark-in-the-index.md)
 - [B182. Sentries left too soon, and a relay needed a folder that was not there](bug-B182-sentries-that-left-too-soon.md)
 - [B183. A rehearsal's relayers used headers that real ones cannot read](bug-B183-a-rehearsals-relayer-knew-too-much.md)
+- [B184. Stuck endpoints got their turns back together, and transfers expired](bug-B184-stuck-endpoints-were-pardoned-together.md)
+- [B185. The view's redirect shut browsers out](bug-B185-the-views-redirect-shut-browsers-out.md)

@@ -12,6 +12,6 @@ To undo B51 was weighed. Its bug takes only the recommended settings, and this o
 
 **Cost.** If a whole network is stopped during a plan, its full nodes take 40 s plus four blocks' time, as needed validators do.
 
-**Left.** A sentry that is stopped with its validator when a block is already late still has the short limits.
+**Left.** A sentry that is stopped with its validator when a block is already late still has the short limits. One that is stopped in the first seconds of a stall at L waits without limit, as before B51, and the test no longer covers that.
 
 **Tests.** The cases `a sentry, before that` and `a sentry, in lost rounds` of `TestAStopWaitsForItsNoticeAndNoLonger`, and `TestAHomeWithNoDataYetHasARelay`, each failed without its fix. The case `a sentry, in a stall at L` now begins 5 s into the stall, as B51's script does. `TestANodeThatCanHaveNoRelayStillSigns` had used a missing home for its fault, and now uses one that cannot be made.
