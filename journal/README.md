@@ -1278,3 +1278,4 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [B183. A rehearsal's relayers used headers that real ones cannot read](bug-B183-a-rehearsals-relayer-knew-too-much.md)
 - [B184. Stuck endpoints got their turns back together, and transfers expired](bug-B184-stuck-endpoints-were-pardoned-together.md)
 - [B185. The view's redirect shut browsers out](bug-B185-the-views-redirect-shut-browsers-out.md)
+- [B225. Tests that took one order of events for the only one](bug-B225-tests-that-assumed-an-order.md)

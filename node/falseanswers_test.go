@@ -105,9 +105,27 @@ func TestASearchByAKeyThatWasNotIndexedFailsAndSaysSo(t *testing.T) {
 	require.NoError(t, os.WriteFile(validator.path("config", "app.toml"), []byte("index-events = []\n"), 0o600))
 	start(validator)
 	validator.awaitReady(height + 2)
+	_, err = search(fmt.Sprint(bySender, " AND tx.height<=", height))
+	require.ErrorContains(t, err, fmt.Sprintf("did not index message.sender in block %d,", height), "the setting has been cleared since")
+	last := validator.lastWithAnUnindexedSender() // the validator's claim to its lease may have come after the payment
 	_, err = search(bySender)
-	require.ErrorContains(t, err, fmt.Sprintf("did not index message.sender in block %d", height), "the setting has been cleared since")
-	count, err = search(fmt.Sprint(bySender, " AND tx.height>", height))
+	require.ErrorContains(t, err, fmt.Sprintf("did not index message.sender in block %d,", last))
+	count, err = search(fmt.Sprint(bySender, " AND tx.height>", last))
 	require.NoError(t, err)
 	require.Zero(t, count)
+}
+
+func (p *process) lastWithAnUnindexedSender() (height int64) {
+	for height = p.status().Height; height > 0; height-- {
+		for _, result := range must(p.BlockResults(p.t.Context(), &height)).TxsResults {
+			for _, event := range result.Events {
+				for _, a := range event.Attributes {
+					if event.Type == sdk.EventTypeMessage && a.Key == sdk.AttributeKeySender && !a.Index {
+						return height
+					}
+				}
+			}
+		}
+	}
+	return 0
 }
