@@ -411,6 +411,7 @@ The bugs that are open are in [the README](../README.md#known-issues), each with
 - [Internal review 37: the first fixes after 0.4.0](internal-review-37.md)
 - [Open bugs that have no entry of their own](open-bugs.md)
 - [Internal review 38: couriers, the view, and the fixes of the fixes](internal-review-38.md)
+- [One budget for a block](one-budget.md)
 
 ## Bugs
 

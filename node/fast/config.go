@@ -27,7 +27,7 @@ tx-index = true
 execution = true
 
 # With the mempool above, a block that this node proposes is full at this size, whatever the chain would allow, so that
-# an overloaded chain goes on making blocks. It should take the slowest validators about two seconds to execute.
+# an overloaded chain goes on making blocks. The node proposes less if that would take it long to execute.
 block-bytes = 5000000
 
 # With the mempool above, broadcast_tx_sync says yes once a block has the transaction. If none has within this

@@ -12,11 +12,12 @@ import (
 	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/node/internal/home"
 	"example.org/changeover/node/internal/mempool/appside"
+	"example.org/changeover/node/internal/mempool/budget"
 	"example.org/changeover/node/internal/tip"
 )
 
 // appSideMempool returns nil unless the application handles ReapTxs. If it does, it cannot do with any other, whatever config.toml says.
-func appSideMempool(h *home.Home, chain *tip.Tip, config *cmtconfig.Config, built servertypes.Application, called abci.Application) *Mempool {
+func appSideMempool(h *home.Home, chain *tip.Tip, config *cmtconfig.Config, built servertypes.Application, called abci.Application, blocks *budget.Budget) *Mempool {
 	reap, every := comet.Reaper(built, config.Mempool)
 	base, ok := built.(appside.Base)
 	if reap == nil || !ok {
@@ -25,7 +26,7 @@ func appSideMempool(h *home.Home, chain *tip.Tip, config *cmtconfig.Config, buil
 	h.Log.Info("Using the application's mempool, with a copy in CometBFT's")
 	config.Mempool.Type, config.Mempool.Recheck, config.Mempool.KeepInvalidTxsInCache = cmtconfig.MempoolTypeFlood, true, false
 	app := &appside.App{Application: called, Base: base, Reap: reap, Every: every}
-	m := stockMempool(h, chain, config, built, app)
+	m := stockMempool(h, chain, config, built, app, blocks)
 	connect := m.connect
 	m.connect = func(cmt *comet.Node, env *rpccore.Environment) (Backend, error) {
 		backend, err := connect(cmt, env)

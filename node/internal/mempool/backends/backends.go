@@ -21,11 +21,13 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
 	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/home"
 	"example.org/changeover/node/internal/mempool"
 	"example.org/changeover/node/internal/mempool/appside"
+	"example.org/changeover/node/internal/mempool/budget"
 	"example.org/changeover/node/internal/mempool/pool"
 	"example.org/changeover/node/internal/mempool/stock"
 	"example.org/changeover/node/internal/mempool/turns"
@@ -42,8 +44,6 @@ type Backend interface {
 	// Open reports whether it has a state to check transactions against.
 	Open() bool
 	Reactor() p2p.Reactor
-	// Stepped is told of each step that consensus enters.
-	Stepped(*comet.RoundState)
 	// Run lasts from CometBFT's start until ctx ends.
 	Run(ctx context.Context)
 	SubmitHeartbeat(tx []byte) error
@@ -85,6 +85,7 @@ type Mempool struct {
 	// QueryTurn is called before each query of a client's, and done after it. It is nil if App is a SharedApp.
 	QueryTurn func(path string) (done func())
 
+	budget  *budget.Budget
 	lock    *turns.App // nil if App is a SharedApp
 	turn    sync.Mutex // keeps all but one caller of AppTurn from waiting for that, ahead of a block
 	connect func(*comet.Node, *rpccore.Environment) (Backend, error)
@@ -96,11 +97,24 @@ type Mempool struct {
 // Choose comes before CometBFT is built, and changes its copy of the settings. called is built, as CometBFT would call it.
 // parallel is nil unless the fast node's mempool is on.
 func Choose(h *home.Home, chain *tip.Tip, config *cmtconfig.Config, built servertypes.Application, called abci.Application, parallel *Parallel) (*Mempool, error) {
+	blocks := budget.New(config.Consensus.TimeoutCommit)
+	timed := blocks.Time(called)
+	if app, ok := built.(interface{ GetBaseApp() *baseapp.BaseApp }); ok {
+		_ = cosmos.DuringOptimistic(app.GetBaseApp(), timed.Ahead) // most applications execute no proposals
+	}
+	m, err := choose(h, chain, config, built, timed, parallel, blocks)
+	if err == nil {
+		m.budget = blocks
+	}
+	return m, err
+}
+
+func choose(h *home.Home, chain *tip.Tip, config *cmtconfig.Config, built servertypes.Application, called abci.Application, parallel *Parallel, blocks *budget.Budget) (*Mempool, error) {
 	base, unsuited := pool.Suits(built)
 	if h.Settings.Mempool == home.StockMempool {
 		unsuited = fmt.Errorf("[changeover] has mempool = %q", home.StockMempool)
 	}
-	switch appSide := appSideMempool(h, chain, config, built, called); {
+	switch appSide := appSideMempool(h, chain, config, built, called, blocks); {
 	case parallel != nil && unsuited != nil:
 		return nil, fmt.Errorf("app.toml, [changeover.fast]: mempool is on, but %w: set it to false", unsuited)
 	case appSide != nil:
@@ -108,32 +122,32 @@ func Choose(h *home.Home, chain *tip.Tip, config *cmtconfig.Config, built server
 	case config.Mempool.Type == appside.Type:
 		return nil, errors.New(`config.toml, [mempool]: type is "app", but the application does not handle ReapTxs: set it to "flood"`)
 	case parallel != nil:
-		return parallelPool(h, chain, config, base, called, parallel), nil
+		return parallelPool(h, chain, config, base, called, parallel, blocks), nil
 	case config.Mempool.Type == cmtconfig.MempoolTypeNop:
 		return nil, errors.New(`config.toml, [mempool]: heartbeats travel on the mempool's channel, so type must be "flood"`)
 	case unsuited != nil:
 		h.Log.Info("Using CometBFT's mempool", "reason", unsuited)
-		return stockMempool(h, chain, config, built, called), nil
+		return stockMempool(h, chain, config, built, called, blocks), nil
 	default:
-		return serialPool(h, chain, config, base, called), nil
+		return serialPool(h, chain, config, base, called, blocks), nil
 	}
 }
 
-func limitsOf(config *cmtconfig.Config, blockBytes int) pool.Limits {
+func limitsOf(config *cmtconfig.Config, blockBytes int, blocks *budget.Budget) pool.Limits {
 	own := config.Mempool
-	return pool.Limits{Txs: own.Size, Bytes: int(own.MaxTxsBytes), TxBytes: own.MaxTxBytes, BlockBytes: blockBytes, BlockPause: config.Consensus.TimeoutCommit}
+	return pool.Limits{Txs: own.Size, Bytes: int(own.MaxTxsBytes), TxBytes: own.MaxTxBytes, BlockBytes: blockBytes, Budget: blocks}
 }
 
-func serialPool(h *home.Home, chain *tip.Tip, config *cmtconfig.Config, base *baseapp.BaseApp, called abci.Application) *Mempool {
-	p, lock := pool.New(base, h.ClientCtx.Codec, limitsOf(config, cmttypes.MaxBlockSizeBytes)), turns.NewApp()
+func serialPool(h *home.Home, chain *tip.Tip, config *cmtconfig.Config, base *baseapp.BaseApp, called abci.Application, blocks *budget.Budget) *Mempool {
+	p, lock := pool.New(base, h.ClientCtx.Codec, limitsOf(config, cmttypes.MaxBlockSizeBytes, blocks)), turns.NewApp()
 	p.TakeTurns(lock, h.ClientCtx.TxConfig.TxDecoder(), config.Mempool.Recheck)
 	app := pool.SerialApp{App: p.Wrap(called)}
 	return &Mempool{App: app, Services: app, QueryTurn: lock.Query, lock: lock, connect: connectPool(h, chain, config, p, true)}
 }
 
-func parallelPool(h *home.Home, chain *tip.Tip, config *cmtconfig.Config, base *baseapp.BaseApp, called abci.Application, parallel *Parallel) *Mempool {
+func parallelPool(h *home.Home, chain *tip.Tip, config *cmtconfig.Config, base *baseapp.BaseApp, called abci.Application, parallel *Parallel, blocks *budget.Budget) *Mempool {
 	config.Consensus.CreateEmptyBlocks, config.Consensus.CreateEmptyBlocksInterval = true, 0 // the fast node's timers count on them
-	limits := limitsOf(config, parallel.BlockBytes)
+	limits := limitsOf(config, parallel.BlockBytes, blocks)
 	limits.NoPadding = true
 	p := pool.New(base, h.ClientCtx.Codec, limits)
 	app := parallel.Share(p.Wrap(called), base, p)
@@ -175,10 +189,10 @@ func lately(is func() bool) func() bool {
 	}
 }
 
-func stockMempool(h *home.Home, chain *tip.Tip, config *cmtconfig.Config, built servertypes.Application, called abci.Application) *Mempool {
+func stockMempool(h *home.Home, chain *tip.Tip, config *cmtconfig.Config, built servertypes.Application, called abci.Application, blocks *budget.Budget) *Mempool {
 	lock := turns.NewApp()
 	backend, app := stock.New(built, called, stock.Config{
-		Mempool: config.Mempool, BlockPause: config.Consensus.TimeoutCommit, Lock: lock, Tip: chain, Listed: h.Listed,
+		Mempool: config.Mempool, Budget: blocks, Lock: lock, Tip: chain, Listed: h.Listed,
 		Claims: func(tx []byte) []mempool.Claim { return pool.Claims(h.ClientCtx.TxConfig.TxDecoder(), tx) },
 	})
 	connect := func(cmt *comet.Node, env *rpccore.Environment) (Backend, error) {
@@ -226,7 +240,8 @@ func (m *Mempool) Connect(cmt *comet.Node, env *rpccore.Environment, app abci.Ap
 	if m.Backend, err = m.connect(cmt, env); err != nil {
 		return err
 	}
-	return comet.Overhear(env.ConsensusState.(*comet.Consensus), "mempool", m.Stepped, func(*cmttypes.Vote) {})
+	m.budget.Recall(env.BlockStore, env.StateStore)
+	return comet.Overhear(env.ConsensusState.(*comet.Consensus), "mempool", m.budget.Stepped, func(*cmttypes.Vote) {})
 }
 
 // Run lasts from CometBFT's start until ctx ends.

@@ -3,7 +3,6 @@ package pool
 import (
 	"context"
 	"strings"
-	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cosmos/cosmos-sdk/client/grpc/cmtservice"
@@ -13,9 +12,6 @@ import (
 )
 
 const (
-	// stalledAfter is a wait for a block that only failed rounds explain.
-	stalledAfter = 3 * time.Second
-
 	// waryBlocks is for how long proposals are checked in full, once the application has rejected one. Not for ever, since any proposer can bring that about.
 	waryBlocks = 100
 	// After mostRejections at one height, the application minds something that no check shows. An empty block lets the chain go on.
@@ -31,8 +27,6 @@ type App struct {
 	rejections int   // at that height
 	block      *abci.RequestFinalizeBlock
 	results    *abci.ResponseFinalizeBlock
-	executed   time.Time
-	took       time.Duration
 }
 
 // Wrap returns the application as CometBFT is to call it.
@@ -41,9 +35,7 @@ func (p *Pool) Wrap(app abci.Application) *App { return &App{Application: app, p
 // PrepareProposal offers the application what the pool chooses.
 func (a *App) PrepareProposal(ctx context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
 	offer := *req
-	// While proposers are absent, blocks are few, and must be larger to keep up. Not so if it is execution that is slow.
-	waited := time.Since(a.executed)
-	offer.Txs = a.pool.Propose(req.MaxTxBytes, waited > stalledAfter && waited > 3*a.took)
+	offer.Txs = a.pool.Propose(req.MaxTxBytes)
 	offer.Txs = a.pool.dropExpired(offer.Txs, req.Height, req.Time)
 	switch parts, _ := wired.Of(a.pool.ledger.app); {
 	case a.rejected == req.Height && a.rejections >= mostRejections:
@@ -73,21 +65,17 @@ func (a *App) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock)
 	defer a.pool.ledger.iavl.write()()
 	defer a.pool.blockDecoder.begin(req.Txs)()
 	a.pool.foreseeBlock(req.Txs)
-	began := time.Now()
 	a.block = req
 	a.results, err = a.Application.FinalizeBlock(ctx, req)
-	a.executed, a.took = time.Now(), time.Since(began)
 	return a.results, err
 }
 
 // Commit moves the pool on to the block's state.
 func (a *App) Commit(ctx context.Context, req *abci.RequestCommit) (*abci.ResponseCommit, error) {
-	began := time.Now()
 	res, err := a.commit(ctx, req)
 	if err != nil {
 		return nil, err
 	}
-	a.pool.throttle.Ran(a.block.Txs, a.took+time.Since(began), a.pool.limits.BlockPause)
 	a.pool.SetValidators(len(a.block.DecidedLastCommit.Votes)) // which lists the absent too
 	return res, a.pool.moveOn(a.block.Height, a.block.Time, &block{txs: a.block.Txs, results: a.results.TxResults})
 }

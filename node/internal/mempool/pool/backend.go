@@ -97,9 +97,6 @@ func (b *Backend) Run(ctx context.Context) { b.pool.Tend(ctx) }
 // Reactor takes the place of CometBFT's.
 func (b *Backend) Reactor() p2p.Reactor { return b.gossip }
 
-// Stepped is told of each step that consensus enters.
-func (b *Backend) Stepped(state *comet.RoundState) { b.pool.throttle.Stepped(state) }
-
 // Open reports whether there is a state to check against.
 func (b *Backend) Open() bool { return b.pool.Open() }
 

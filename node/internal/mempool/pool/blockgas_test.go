@@ -129,7 +129,7 @@ func TestProtocolTxsGetOnlyHalfOfABlockThatPaymentsCouldFill(t *testing.T) {
 			for sequence := range uint64(500) {
 				c.submit(vote(t, 9, sequence))
 			}
-			block := c.Propose(100_000, false)
+			block := c.Propose(100_000)
 			taken := slices.DeleteFunc(block, func(tx []byte) bool { return c.get(IDOf(tx)).class != payments })
 			require.Greater(t, len(slices.Concat(taken...)), 45_000, "bytes of payments, in a block of 100,000")
 		})
@@ -228,7 +228,7 @@ func TestAPeersTransactionThatFillsABlockIsTakenAndProposed(t *testing.T) {
 	for range passedOver {
 		c.commit()
 	}
-	require.Equal(t, [][]byte{large}, c.Propose(needed, false))
+	require.Equal(t, [][]byte{large}, c.Propose(needed))
 }
 
 func TestManyHeavyTransactionsCannotKeepThePoolFull(t *testing.T) {

@@ -87,7 +87,7 @@ func (c *chain) commitUntended(now time.Time, txs ...[]byte) (failed int) {
 	return failed
 }
 
-func (c *chain) proposal() [][]byte { return c.Propose(20<<20, false) }
+func (c *chain) proposal() [][]byte { return c.Propose(20 << 20) }
 
 func (c *chain) submit(txs ...[]byte) {
 	c.t.Helper()

@@ -79,7 +79,7 @@ func (c *chain) commitSome(bytes int64) int {
 	if c.Pool.app != nil {
 		defer c.Pool.app.Check()()
 	}
-	txs, height, now := c.Propose(bytes, false), c.app.LastBlockHeight()+1, time.Now()
+	txs, height, now := c.Propose(bytes), c.app.LastBlockHeight()+1, time.Now()
 	written := c.ledger.iavl.write()
 	res, err := c.app.FinalizeBlock(&abci.RequestFinalizeBlock{Height: height, Time: now, Txs: txs})
 	if err == nil {

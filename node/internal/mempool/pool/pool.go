@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/cosmos/cosmos-sdk/baseapp"
@@ -16,7 +15,7 @@ import (
 	"example.org/changeover/internal/recent"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/copies"
-	"example.org/changeover/node/internal/mempool/throttle"
+	"example.org/changeover/node/internal/mempool/budget"
 	"example.org/changeover/node/internal/mempool/turns"
 )
 
@@ -30,8 +29,8 @@ type Limits struct {
 	TxBytes    int
 	// BlockBytes is the size at which a proposal is full, whatever the chain would allow.
 	BlockBytes int
-	// BlockPause is timeout_commit, which a block's execution may fill.
-	BlockPause time.Duration
+	// Budget may lower that. It may be nil.
+	Budget *budget.Budget
 	// NoPadding refuses even a peer's transaction whose envelope has bytes that the decoder skips. The signature does not
 	// cover them, so anyone could make such a copy of another's, which would use up its sequence under another hash.
 	NoPadding bool
@@ -63,7 +62,6 @@ type Pool struct {
 	unordered         copies.Admitted
 	peers             network
 	validators        atomic.Int64 // see SetValidators
-	throttle          throttle.Throttle
 
 	mu      sync.Mutex
 	queue   *queue
@@ -143,19 +141,18 @@ func (p *Pool) Height() int64 {
 	return 0
 }
 
-// Propose returns the transactions for a block of at most maxBytes, which may be of double the usual size.
+// Propose returns the transactions for a block of at most maxBytes.
 // The caller has the application's lock, if there is one.
-func (p *Pool) Propose(maxBytes int64, double bool) [][]byte {
+func (p *Pool) Propose(maxBytes int64) [][]byte {
 	v := p.view.Load()
 	if v == nil {
 		return nil
 	}
 	p.catchUp()
 	r := blockLimits{bytes: maxBytes, gas: v.limits.gas, enough: p.limits.BlockBytes, height: v.height(), funds: v.spendable}
-	if double {
-		r.enough *= 2
+	if p.limits.Budget != nil {
+		r.enough = p.limits.Budget.Bytes(min(r.enough, int(maxBytes)))
 	}
-	r.enough = min(r.enough, p.throttle.Limit())
 	return p.recheckProposal(func() [][]byte {
 		p.mu.Lock()
 		defer p.mu.Unlock()

@@ -181,8 +181,7 @@ func TestOverloadIsRefusedAndStarvesNoProtocolTx(t *testing.T) {
 	c.submit(vote(t, 2, 0))
 	block := c.proposal()
 	require.Equal(t, slices.Concat(flood[:20], [][]byte{vote(t, 2, 0)}), block)
-	require.Len(t, c.Propose(20<<20, true), 41)
-	require.Len(t, c.Propose(int64(3*size), false), 3, "the chain's own limit is never passed")
+	require.Len(t, c.Propose(int64(3*size)), 3, "the chain's own limit is never passed")
 
 	for sequence := range uint64(100) {
 		c.submit(vote(t, 3, sequence))

@@ -219,7 +219,7 @@ func TestAnApplicationMayTakeATimeForANonce(t *testing.T) {
 	txs := [][]byte{long, pay(t, 1, times+7)}
 	c.submit(txs...)
 	require.ErrorIs(t, c.hear(pay(t, 1, 5), inFull), mempool.ErrAhead)
-	require.Empty(t, c.Propose(int64(len(long)), false), "the second may not pass the first")
+	require.Empty(t, c.Propose(int64(len(long))), "the second may not pass the first")
 	require.Equal(t, txs, c.proposal())
 	c.commit(txs...)
 	require.Empty(t, c.Txs())

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"time"
 
 	errorsmod "cosmossdk.io/errors"
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -17,7 +16,7 @@ import (
 	"example.org/changeover/internal/module/wired"
 	"example.org/changeover/node/internal/mempool"
 	"example.org/changeover/node/internal/mempool/appside"
-	"example.org/changeover/node/internal/mempool/throttle"
+	"example.org/changeover/node/internal/mempool/budget"
 )
 
 // checkedApp is the application, as CometBFT's mempool calls it.
@@ -26,11 +25,8 @@ type checkedApp struct {
 	built    any
 	claims   func(tx []byte) []mempool.Claim
 	doubted  sync.Map // of the keys whose next recheck is to be in full
-	throttle throttle.Throttle
+	budget   *budget.Budget
 	rejected int64 // the last height at which the application rejected a proposal
-	// executed is the last block, and took is how long that took.
-	executed    [][]byte
-	took, pause time.Duration
 }
 
 // doubt has each of the transactions checked after the next block as if it were new, which is how a peer that lacks it checks it.

@@ -24,6 +24,7 @@ import (
 	"example.org/changeover/node/internal/copies"
 	"example.org/changeover/node/internal/heartbeat"
 	"example.org/changeover/node/internal/mempool"
+	"example.org/changeover/node/internal/mempool/budget"
 	"example.org/changeover/node/internal/mempool/turns"
 	"example.org/changeover/node/internal/tip"
 	"example.org/changeover/x/changeover/ready"
@@ -36,8 +37,7 @@ type Config struct {
 	Mempool *cmtconfig.MempoolConfig
 	Lock    *turns.App
 	Tip     *tip.Tip
-	// BlockPause is timeout_commit, which a block's execution may fill.
-	BlockPause time.Duration
+	Budget  *budget.Budget
 	// Listed reports whether the operator has named a peer.
 	Listed func(p2p.ID) bool
 	// Claims returns the sequences that a transaction would use.
@@ -79,7 +79,7 @@ func New(built any, app abci.Application, config Config) (*Backend, abci.Applica
 	config.Mempool.Size += reserve.count
 	config.Mempool.MaxTxsBytes += reserve.bytes
 	config.Mempool.KeepInvalidTxsInCache = false // what is refused now may be sent again, and must then be checked again
-	b.app = &checkedApp{Application: app, built: built, claims: config.Claims, pause: config.BlockPause}
+	b.app = &checkedApp{Application: app, built: built, claims: config.Claims, budget: config.Budget}
 	b.lane = ready.NewLane(b.app)
 	return b, b.lane
 }
@@ -214,9 +214,6 @@ func (b *Backend) Open() bool { return !b.config.Tip.Last().Committed.IsZero() }
 
 // Reactor takes the place of CometBFT's.
 func (b *Backend) Reactor() p2p.Reactor { return b.reactor }
-
-// Stepped is told of each step that consensus enters.
-func (b *Backend) Stepped(state *comet.RoundState) { b.app.throttle.Stepped(state) }
 
 // SubmitHeartbeat waits in no line, and needs no room.
 func (b *Backend) SubmitHeartbeat(tx []byte) error { return b.reactor.Submit(tx) }

@@ -26,6 +26,7 @@ import (
 	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/node/internal/copies"
 	"example.org/changeover/node/internal/mempool"
+	"example.org/changeover/node/internal/mempool/budget"
 	"example.org/changeover/node/internal/mempool/turns"
 	"example.org/changeover/node/internal/tip"
 )
@@ -72,6 +73,7 @@ func newNode(t *testing.T, size int, settings ...func(*cmtconfig.MempoolConfig))
 	chain.Commit(tip.Block{Height: 1, Committed: time.Now()})
 	var called abci.Application
 	b.Backend, called = New(nil, &b.counted, Config{
+		Budget:  budget.New(0),
 		Mempool: config, Lock: turns.NewApp(), Tip: chain, Listed: func(p2p.ID) bool { return false },
 		Claims: func(tx []byte) []mempool.Claim { return []mempool.Claim{{Account: string(tx)}} },
 	})

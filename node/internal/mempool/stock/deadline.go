@@ -17,7 +17,7 @@ import (
 func (a *checkedApp) PrepareProposal(ctx context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
 	offer := *req
 	offer.Txs, _ = a.splitExpired(req.Txs, req.Height, req.Time)
-	return a.prepareWithin(ctx, offer, a.throttle.Limit())
+	return a.prepareWithin(ctx, offer, a.budget.Bytes(int(req.MaxTxBytes)))
 }
 
 func (a *checkedApp) splitExpired(txs [][]byte, height int64, blockTime time.Time) (timely, outdated [][]byte) {

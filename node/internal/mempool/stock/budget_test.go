@@ -9,18 +9,18 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/node/internal/mempool/budget"
+	"example.org/changeover/node/internal/mempool/budget/budgettest"
 )
 
 var burst = slices.Repeat([][]byte{make([]byte, cmttypes.BlockPartSizeBytes)}, 64)
 
 func proposedAfterLostRounds(t *testing.T, app abci.Application) int {
-	a := &checkedApp{Application: app}
+	a := &checkedApp{Application: app, budget: budget.New(0)}
 	_, err := a.ProcessProposal(t.Context(), &abci.RequestProcessProposal{Height: 1})
 	require.NoError(t, err)
-	lost := &cmttypes.Proposal{BlockID: cmttypes.BlockID{PartSetHeader: cmttypes.PartSetHeader{Total: uint32(len(burst))}}}
 	for round := range int32(4) {
-		a.throttle.Stepped(&comet.RoundState{Height: 1, Round: round, Proposal: lost})
+		a.budget.Stepped(budgettest.Round(1, round, uint32(len(burst))))
 	}
 	proposal, err := a.PrepareProposal(t.Context(), &abci.RequestPrepareProposal{Height: 1, Txs: burst, MaxTxBytes: 20 << 20})
 	require.NoError(t, err)
@@ -28,7 +28,7 @@ func proposedAfterLostRounds(t *testing.T, app abci.Application) int {
 }
 
 func TestTheApplicationIsOfferedLessAsRoundsAreLost(t *testing.T) {
-	require.Equal(t, len(burst)/8, proposedAfterLostRounds(t, abci.BaseApplication{}))
+	require.Equal(t, 1, proposedAfterLostRounds(t, abci.BaseApplication{}))
 }
 
 type ownMempool struct{ abci.BaseApplication }

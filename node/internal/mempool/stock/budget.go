@@ -3,7 +3,6 @@ package stock
 import (
 	"context"
 	"slices"
-	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmttypes "github.com/cometbft/cometbft/types"
@@ -38,20 +37,6 @@ func (a *checkedApp) ProcessProposal(ctx context.Context, req *abci.RequestProce
 		a.rejected = req.Height
 	}
 	return res, err
-}
-
-// FinalizeBlock is timed.
-func (a *checkedApp) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
-	began := time.Now()
-	defer func() { a.executed, a.took = req.Txs, time.Since(began) }()
-	return a.Application.FinalizeBlock(ctx, req)
-}
-
-// Commit is timed too.
-func (a *checkedApp) Commit(ctx context.Context, req *abci.RequestCommit) (*abci.ResponseCommit, error) {
-	began := time.Now()
-	defer func() { a.throttle.Ran(a.executed, a.took+time.Since(began), a.pause) }()
-	return a.Application.Commit(ctx, req)
 }
 
 // upTo returns the first transactions, of which the last may pass the limit.
