@@ -9,6 +9,7 @@ import (
 
 	"example.org/changeover/lab/audit/record"
 	"example.org/changeover/lab/internal/varied"
+	"example.org/changeover/lab/rehearsal/gateway"
 	"example.org/changeover/lab/rehearsal/genesis"
 	"example.org/changeover/lab/rehearsal/home"
 	"example.org/changeover/lab/rehearsal/internal/site"
@@ -48,6 +49,8 @@ func (w *manifest) write() error {
 		BlockTime:      s.Chain.BlockTime,
 		HubEpoch:       w.HubEpoch(),
 		Rescue:         s.Couriers.Rescue,
+		Gateway:        string(s.Gateway.Eject),
+		Lanes:          gateway.Lanes(s.Gateway.Lanes, len(l.Chain.Public())),
 		NoLoad:         s.Load.Rate == 0,
 		WatcherTrust:   s.Links.TrustingPeriod,
 		Patience:       s.Plan.Patience,

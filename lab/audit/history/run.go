@@ -33,9 +33,9 @@ type Run struct {
 	Attacks   map[string]int // how often strangers delivered each that they tried, by name
 
 	// Entries that are kept as they are, each in order of time.
-	Marks, Saved, Lookups, Unserved, Followed, Usage, Strain, Activity, Panics []record.Entry
-	Statuses                                                                   map[string][]record.Entry // by node
-	Traces                                                                     map[string][][]byte       // by node: the pieces of its marks, in order
+	Marks, Ejections, Saved, Lookups, Unserved, Followed, Usage, Strain, Activity, Panics []record.Entry
+	Statuses                                                                              map[string][]record.Entry // by node
+	Traces                                                                                map[string][][]byte       // by node: the pieces of its marks, in order
 
 	Replayable bool      // the chain's blocks have been kept whole
 	Last       time.Time // when the last entry was written
@@ -168,6 +168,8 @@ func (r *Run) add(e record.Entry) {
 		r.Unserved = append(r.Unserved, e)
 	case e.Followed != nil:
 		r.Followed = append(r.Followed, e)
+	case e.Mark != nil && e.Mark.Kind == record.Ejected:
+		r.Ejections = append(r.Ejections, e)
 	case e.Mark != nil:
 		r.Marks = append(r.Marks, e)
 	case e.Usage != nil:
@@ -192,7 +194,7 @@ func (r *Run) add(e record.Entry) {
 }
 
 func (r *Run) sortByTime() {
-	for _, entries := range []*[]record.Entry{&r.Marks, &r.Saved, &r.Lookups, &r.Unserved, &r.Followed, &r.Usage, &r.Strain, &r.Activity, &r.Panics} {
+	for _, entries := range []*[]record.Entry{&r.Marks, &r.Ejections, &r.Saved, &r.Lookups, &r.Unserved, &r.Followed, &r.Usage, &r.Strain, &r.Activity, &r.Panics} {
 		*entries = inOrderOfTime(*entries)
 	}
 	for node, entries := range r.Statuses {

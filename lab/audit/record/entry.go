@@ -199,6 +199,7 @@ const (
 	PlanRenewed  MarkKind = "plan_renewed"  // the latest leg's plan was cancelled, and has been approved again; Height is set
 	RelayerSlept MarkKind = "relayer_slept" // Who and Height are set
 	RelayerWoke  MarkKind = "relayer_woke"  // Who and Height are set
+	Ejected      MarkKind = "ejected"       // a load client's gateway took a node out of service; Who is set
 	DrainEnded   MarkKind = "drain_ended"
 	SurveyOpened MarkKind = "survey_opened" // the first entry of a survey's file; Who is set
 	SurveyClosed MarkKind = "survey_closed" // its last; Who is set

@@ -47,6 +47,8 @@ type Manifest struct {
 	Receipts    bool           `json:"receipts,omitempty"` // standard nodes promise to keep code 0, as none of version 0.1.0 did
 	Rescue      bool           `json:"rescue,omitempty"`   // couriers carry the packets that relayers leave waiting
 	LoadClients []string       `json:"load_clients,omitempty"`
+	Gateway     string         `json:"gateway,omitempty"` // what it does with a node that it ejects, as in the scenario
+	Lanes       int            `json:"lanes,omitempty"`   // of the chain's public gateway
 	Watchers    []string       `json:"watchers"`
 	Strangers   []string       `json:"strangers,omitempty"` // anonymous peers; they are not among the Nodes
 	Faults      []PlannedFault `json:"faults"`

@@ -10,6 +10,11 @@
 // node may have kept the transaction, so the second one's refusal is not passed on.
 package gateway
 
+import "time"
+
+// DrainTime is how long a node that is out of service has to answer its broadcasts, with [Config.Drain].
+const DrainTime = 30 * time.Second
+
 // NodeHeader names, in every reply, the node that gave it. A client may send it back, like a
 // session cookie, to ask for that node and no other. It gets status 503 if that one is not fit.
 const NodeHeader = "X-Node"
@@ -27,8 +32,10 @@ type Config struct {
 	// Nodes are all that will ever serve the chain, started or not. Among nodes that are equally
 	// fit, earlier ones are preferred.
 	Nodes []Node `json:"nodes"`
-	// Lanes is how many of them are probed, and so in service, at one time. Zero means 16.
+	// Lanes is how many of them are probed, and so in service, at one time. See [Lanes].
 	Lanes int `json:"lanes"`
+	// Drain lets a node that falls out of service answer the broadcasts that it has. Otherwise their connections are closed.
+	Drain bool `json:"drain"`
 }
 
 // Node is where the gateway dials one node.

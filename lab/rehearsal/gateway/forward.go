@@ -32,6 +32,7 @@ type forwarder struct {
 	// A node may hold back its answers to broadcasts, which must then leave connections for all else.
 	reads, broadcasts http.RoundTripper
 	address           func(Node) string
+	drain             time.Duration // the least grace of a broadcast
 }
 
 func (f *forwarder) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -112,6 +113,10 @@ func (f *forwarder) goesBackwards(answer *reply) bool {
 // through is no different from one that was already dead. A node that falls out of service
 // has until the grace is over.
 func (f *forwarder) ask(node backend, r *http.Request, body []byte, grace time.Duration) (*reply, error) {
+	transport := f.reads
+	if isBroadcast(r, body) {
+		transport, grace = f.broadcasts, max(grace, f.drain)
+	}
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	defer context.AfterFunc(node.term, func() {
@@ -125,10 +130,6 @@ func (f *forwarder) ask(node backend, r *http.Request, body []byte, grace time.D
 	}
 	request.Header = r.Header.Clone()
 	request.Header.Del("Connection")
-	transport := f.reads
-	if isBroadcast(r, body) {
-		transport = f.broadcasts
-	}
 	response, err := transport.RoundTrip(request)
 	if err == nil && response.StatusCode == http.StatusServiceUnavailable { // it is shutting down
 		err = errors.Join(errors.New(response.Status), response.Body.Close())

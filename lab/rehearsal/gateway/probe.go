@@ -18,7 +18,6 @@ const (
 	probeTimeout = 10 * time.Second
 	// laneTimeout is shorter, since other nodes are waiting for their turn.
 	laneTimeout   = 4 * time.Second
-	defaultLanes  = 16
 	maxProbeBytes = 1 << 20
 
 	// Stock nodes answer the second call with an error, which leaves the stage empty.
@@ -26,22 +25,23 @@ const (
 		`{"jsonrpc":"2.0","id":1,"method":"changeover_node","params":{}}]`
 )
 
-// probe keeps the pool informed of one node of a lane, which is a range of them. Probing hundreds
-// would cost more than serving does. It stays with a node that is fit, and otherwise tries the next.
-func (g *gateway) probe(ctx context.Context, from, to int) {
+// probe keeps the pool informed of a lane's node. It stays with a node that is fit, and otherwise tries the next.
+func (g *gateway) probe(ctx context.Context, l *lane) {
 	timeout := probeTimeout
-	if to-from > 1 {
+	if l.mayMove() {
 		timeout = laneTimeout
 	}
-	for node, ok := from, true; ok; ok = wait.Sleep(ctx, probeInterval) {
+	for ok := true; ok; ok = wait.Sleep(ctx, probeInterval) {
 		asked := time.Now()
 		var h health
-		if reply, err := g.post(ctx, node, probeRequest, timeout); err == nil {
+		if reply, err := g.post(ctx, l.node, probeRequest, timeout); err == nil {
 			h = parseHealth(reply, g.chainID, asked)
-			h.partial = h.partial || g.pool.nodes[node].Partial
+			h.partial = h.partial || g.pool.nodes[l.node].Partial
 		}
-		if g.pool.report(node, h); to-from > 1 && g.pool.dismiss(node) {
-			node = from + (node+1-from)%(to-from)
+		if g.pool.report(l.node, h); l.mayMove() && g.pool.dismiss(l.node) {
+			l.move()
+		} else {
+			l.stay()
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,16 +52,19 @@ func Serve(ctx context.Context, cfg Config, rpc, grpc net.Listener) error {
 	http2.SetUnencryptedHTTP2(true)
 	g := &gateway{chainID: cfg.ChainID, pool: newPool(cfg.Nodes), probes: newTransport(&http1, maxProbes)}
 	g.pool.roster.firstHeight = max(1, cfg.FirstHeight)
-	g.rpc = &forwarder{g.pool, newTransport(&http1, maxReads), newTransport(&http1, maxBroadcasts), func(n Node) string { return n.RPC }}
-	g.grpc = &forwarder{g.pool, newTransport(&http2, maxReads), newTransport(&http2, maxBroadcasts), func(n Node) string { return n.GRPC }}
+	var drain time.Duration
+	if cfg.Drain {
+		drain = DrainTime
+	}
+	g.rpc = &forwarder{g.pool, newTransport(&http1, maxReads), newTransport(&http1, maxBroadcasts), func(n Node) string { return n.RPC }, drain}
+	g.grpc = &forwarder{g.pool, newTransport(&http2, maxReads), newTransport(&http2, maxBroadcasts), func(n Node) string { return n.GRPC }, drain}
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return serve(ctx, rpc, &http1, g.rpc) })
 	group.Go(func() error { return serve(ctx, grpc, &http2, g.grpc) })
 	group.Go(func() error { g.crossCheck(ctx); return nil })
-	lanes := min(len(cfg.Nodes), cmp.Or(cfg.Lanes, defaultLanes))
-	for lane := range lanes {
-		group.Go(func() error { g.probe(ctx, lane*len(cfg.Nodes)/lanes, (lane+1)*len(cfg.Nodes)/lanes); return nil })
+	for _, lane := range newLanes(len(cfg.Nodes), Lanes(cfg.Lanes, len(cfg.Nodes))) {
+		group.Go(func() error { g.probe(ctx, lane); return nil })
 	}
 	return group.Wait()
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	balancer "example.org/changeover/lab/rehearsal/gateway"
 	"example.org/changeover/lab/rehearsal/scenario"
 )
 
@@ -105,10 +106,11 @@ func (l *Layout) linkPrimaries() (primaries []*Process) {
 // gatewayCores counts its messages too. Each request is two, and on a virtual network they cost more than the gateway does.
 func (l *Layout) gatewayCores(s scenario.Scenario, gateway *Process) float64 {
 	const probing, perRelayer, perWatcher = 0.2, 0.07, 0.001
+	const perFurtherLane = 0.005
 	if gateway.Chain != l.Chain.ID {
 		return 0.15
 	}
-	cores := probing
+	cores := probing + perFurtherLane*float64(max(0, balancer.Lanes(s.Gateway.Lanes, len(gateway.Backends))-balancer.UsualLanes))
 	for _, client := range l.Role(Relayer, Courier, Watcher) {
 		switch {
 		case client.Endpoint(l.Chain) != gateway:

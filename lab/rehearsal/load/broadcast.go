@@ -23,6 +23,10 @@ type flight struct {
 
 func (f *flight) hasLanded() bool { return isClosed(f.landed) }
 
+func (f *flight) hasFailed() bool {
+	return f.hasLanded() && slices.ContainsFunc(f.replies, func(r record.Reply) bool { return !gotThrough(r) })
+}
+
 func isClosed(c <-chan struct{}) bool {
 	select {
 	case <-c:
@@ -54,7 +58,7 @@ func (c *chain) broadcast(node string, batch []*payment, hasty bool, failed func
 			replies, err = via.broadcast(over, sent.Add(callTimeout), hasty, signings)
 		}
 		f.replies = c.hear(node, sent, signings, replies, err)
-		if close(f.landed); slices.ContainsFunc(f.replies, func(r record.Reply) bool { return !gotThrough(r) }) {
+		if close(f.landed); f.hasFailed() {
 			failed(f)
 		}
 	}
@@ -75,7 +79,7 @@ func (r *road) broadcast(over *connection, deadline time.Time, hasty bool, signi
 		return nil, err
 	}
 	answer, err := over.broadcast(deadline, hasty, txs)
-	if err := cmp.Or(r.back(), err); err != nil {
+	if err := cmp.Or(r.answer(), err); err != nil {
 		return nil, err
 	}
 	return jsonrpc.ParseReplies(answer, len(txs))

@@ -78,6 +78,8 @@ type Chain struct {
 	Nodes map[string]string `json:"nodes"`
 	// Connections is this shard's share of those that each node takes.
 	Connections int `json:"connections"`
+	// Drains is whether its gateway does: see [gateway.Config]. Wallets then send again only what has failed.
+	Drains bool `json:"drains"`
 	// RefusesInBlocks is for a chain that is known to put transactions in blocks only to turn them away
 	// uncharged, as a stock consumer does. Anywhere else, such a transaction is saved, and has failed.
 	RefusesInBlocks bool `json:"refuses_in_blocks"`

@@ -82,6 +82,17 @@ func (cs *connections) submit(r request) {
 	}
 }
 
+// turnAway runs the requests that wait, without a connection. It is for when they can only fail.
+func (cs *connections) turnAway() {
+	cs.mu.Lock()
+	waiting := cs.waiting
+	cs.waiting = nil
+	cs.mu.Unlock()
+	for _, r := range waiting {
+		r(nil, true)
+	}
+}
+
 func (cs *connections) closeIdle(longerThan time.Duration) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()

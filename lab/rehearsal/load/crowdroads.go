@@ -43,7 +43,7 @@ func (rs *crowdRoads) broadcast(ctx context.Context, txs [][]byte, read func(ans
 	}
 	defer rs.release(key, conn)
 	answer, err := conn.Broadcast(time.Now().Add(fixedReplyLimit), false, txs...)
-	if err := cmp.Or(err, via.back()); err != nil {
+	if err := cmp.Or(err, via.answer()); err != nil {
 		return via.node, err
 	}
 	return via.node, read(answer)

@@ -16,7 +16,13 @@ type delivery struct {
 	at      time.Time
 	height  int64 // of the last block that the client had read by then
 	resends int
-	begun   bool // it has been sent, whatever came of that
+	flight  *flight // its last, if the gateway drains and the node takes any order
+	begun   bool    // it has been sent, whatever came of that
+}
+
+// inHand reports whether a node has yet to answer for the payment, or has taken it and is not late with it.
+func (d delivery) inHand(now time.Time, height int64) bool {
+	return d.flight != nil && (!d.flight.hasLanded() || !d.flight.hasFailed() && !d.overdue(now, height))
 }
 
 // overdue reports whether the payment should have been in a block by now. Time alone does not

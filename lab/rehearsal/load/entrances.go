@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/lab/rehearsal/gateway"
 )
 
 const (
@@ -58,10 +59,12 @@ func (e *entrances) next(executed int64) string {
 }
 
 // keepScouting learns of the gateway's nodes, one after another. A node that does not answer holds up no other.
+// It hurries if there are many, or most would be forgotten before their next turn, and a few would take all the wallets.
 func (c *chain) keepScouting(ctx context.Context) {
-	const quickest, mostScouts = 4, 16
+	const quickest, mostScouts = 4, 64
 	scouts := make(chan struct{}, mostScouts)
-	for wait.Sleep(ctx, scoutInterval/time.Duration(min(c.crowds, quickest))) {
+	haste := func() int { return min(c.crowds, quickest) * max(gateway.UsualLanes, c.roads.validators()) }
+	for wait.Sleep(ctx, scoutInterval*gateway.UsualLanes/time.Duration(haste())) {
 		seen, _ := c.position()
 		scouts <- struct{}{}
 		go func() {

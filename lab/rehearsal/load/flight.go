@@ -37,7 +37,14 @@ func (s *stream) sendAtOnce() bool {
 			return false
 		}
 		p := s.pending[s.held]
+		if seen, _ := s.chain.position(); p.delivery.inHand(time.Now(), seen.height) {
+			s.held++
+			continue
+		}
 		f := s.send(1, false)
+		if s.chain.Drains {
+			p.delivery.flight = f
+		}
 		if s.contacted = time.Now(); p.delivery.at.IsZero() {
 			s.confirm(p)
 			continue
@@ -91,6 +98,7 @@ func (s *stream) land(left int) bool {
 		}
 		for i, reply := range f.replies {
 			if !gotThrough(reply) {
+				f.abandoned.Store(true) // or its failure may be heeded twice
 				return s.giveUpOn(f.node)
 			}
 			if reply == record.Accepted || f.batch[i].delivery.at.IsZero() {
@@ -104,14 +112,31 @@ func (s *stream) land(left int) bool {
 
 func (s *stream) giveUpOn(node string) (gotThrough bool) {
 	s.chain.entrances.drop(node)
-	s.startAgain()
+	s.goBack()
 	return false
+}
+
+// goBack has the wallet choose a node, and go through its payments again. If the gateway drains, it will pass over those that are in hand.
+func (s *stream) goBack() {
+	if !s.chain.Drains {
+		s.startAgain()
+		return
+	}
+	s.held, s.flights = 0, slices.DeleteFunc(s.flights, func(f *flight) bool {
+		f.abandoned.Store(f.hasFailed())
+		return f.abandoned.Load()
+	})
 }
 
 // startAgain counts on nothing that has been sent.
 func (s *stream) startAgain() {
 	for _, f := range s.flights {
 		f.abandoned.Store(true)
+	}
+	if s.chain.Drains {
+		for _, p := range s.pending {
+			p.delivery.flight = nil
+		}
 	}
 	s.held, s.flights, s.search = 0, nil, nil
 }

@@ -6,8 +6,10 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/lab/audit/record"
 	"example.org/changeover/lab/rehearsal/gateway"
 	"example.org/changeover/lab/rehearsal/wire"
 )
@@ -22,7 +24,8 @@ var errOutOfService = errors.New("no live, caught-up node")
 type road struct {
 	node        string
 	term        context.Context
-	number      int // of the term
+	answering   context.Context // outlasts the term, if the gateway drains
+	number      int             // of the term
 	end         context.CancelCauseFunc
 	wire        *wire.Network
 	endpoint    endpoint
@@ -35,6 +38,9 @@ type road struct {
 // there and back take as long as a message would to the node, and from it.
 func (r *road) there() error { return r.wire.Carry(r.term, wallets, r.node) }
 func (r *road) back() error  { return r.wire.Carry(r.term, r.node, wallets) }
+
+// answer is back, for the answer to a broadcast.
+func (r *road) answer() error { return r.wire.Carry(r.answering, r.node, wallets) }
 
 func (r *road) locate() (position, error) {
 	if err := r.there(); err != nil {
@@ -66,6 +72,12 @@ func (rs *roads) primary() *road {
 	return rs.open[rs.service.Primary]
 }
 
+func (rs *roads) validators() int {
+	rs.mu.RLock()
+	defer rs.mu.RUnlock()
+	return len(rs.service.Validators)
+}
+
 // locateAnother asks each node but one, in turn, how far it is.
 func (rs *roads) locateAnother(avoid string) (position, error) {
 	rs.mu.RLock()
@@ -81,14 +93,17 @@ func (rs *roads) locateAnother(avoid string) (position, error) {
 func (c *chain) keepRoads(ctx context.Context, changed chan<- struct{}) {
 	for ok := true; ok; ok = wait.Sleep(ctx, pollInterval) {
 		_ = gateway.FollowService(ctx, c.RPC, func(service gateway.Service) { // it may not have started yet
-			c.layRoads(ctx, service)
+			for _, node := range c.layRoads(ctx, service) {
+				c.record.Write(record.Entry{Chain: c.ID, Mark: &record.Mark{Kind: record.Ejected, Who: node}})
+			}
 			wait.Ring(changed)
 		})
 		c.layRoads(ctx, gateway.Service{})
 	}
 }
 
-func (c *chain) layRoads(ctx context.Context, service gateway.Service) {
+// layRoads returns the nodes whose terms have ended.
+func (c *chain) layRoads(ctx context.Context, service gateway.Service) (ejected []string) {
 	rs := &c.roads
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
@@ -98,21 +113,34 @@ func (c *chain) layRoads(ctx context.Context, service gateway.Service) {
 			r.end(errOutOfService)
 			delete(rs.open, node)
 			c.entrances.drop(node)
+			ejected = append(ejected, node)
 		}
 	}
 	for node, number := range service.Terms {
 		anyOrder := slices.Contains(c.AnyOrder, node) || slices.Contains(service.AnyOrder, node)
 		if rs.open[node] == nil {
-			r := &road{node: node, number: number, wire: c.wire, endpoint: newEndpoint(node, c.Nodes[node]), blocks: newEndpoint(node, c.Nodes[node])}
-			r.term, r.end = context.WithCancelCause(ctx)
-			r.connections = newConnections(r.term, c.Nodes[node], c.connectionsTo(anyOrder))
-			rs.open[node] = r
+			rs.open[node] = c.newRoad(ctx, node, number, anyOrder)
 		}
 		rs.open[node].anyOrder.Store(anyOrder)
 		if fit := slices.Contains(service.Fit, node); rs.open[node].fit.Swap(fit) && !fit {
 			c.entrances.drop(node)
 		}
 	}
+	return ejected
+}
+
+func (c *chain) newRoad(ctx context.Context, node string, number int, anyOrder bool) *road {
+	r := &road{node: node, number: number, wire: c.wire, endpoint: newEndpoint(node, c.Nodes[node]), blocks: newEndpoint(node, c.Nodes[node])}
+	r.term, r.end = context.WithCancelCause(ctx)
+	r.answering = r.term
+	if c.Drains {
+		answering, drained := context.WithCancelCause(ctx)
+		r.answering = answering
+		context.AfterFunc(r.term, func() { time.AfterFunc(gateway.DrainTime, func() { drained(errOutOfService) }) })
+	}
+	r.connections = newConnections(r.answering, c.Nodes[node], c.connectionsTo(anyOrder))
+	context.AfterFunc(r.term, r.connections.turnAway)
+	return r
 }
 
 // connectionsTo bounds the requests under way at one node. If it takes any order, every payment that

@@ -117,6 +117,66 @@ func TestAWalletHeedsAtOnceThatItsNodeHasGoneButReadsRefusalsInOrder(t *testing.
 	}
 }
 
+// heldRequests is a node that answers no broadcast until it is told to.
+type heldRequests struct {
+	address string
+	calls   atomic.Int64
+	answer  chan struct{}
+}
+
+func holdRequests(t *testing.T) *heldRequests {
+	h := &heldRequests{answer: make(chan struct{})}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		h.calls.Add(1)
+		select {
+		case <-h.answer:
+			_, _ = io.WriteString(w, `{"jsonrpc":"2.0","id":0,"result":{"code":0}}`)
+		case <-r.Context().Done():
+		}
+	}))
+	t.Cleanup(server.Close)
+	h.address = server.Listener.Addr().String()
+	return h
+}
+
+func TestOnlyAGatewayThatDrainsSparesWhatAnEjectedNodeHas(t *testing.T) {
+	const sent, queued = connectionsPerCrowd, 3
+	for drains, resent := range map[bool]int64{false: sent + queued, true: queued} {
+		late, other := holdRequests(t), holdRequests(t)
+		close(other.answer)
+		writer, err := record.Create(t.TempDir(), "load0")
+		require.NoError(t, err)
+		c := newChain(
+			Chain{Drains: drains, AnyOrder: []string{"late", "other"}, Nodes: map[string]string{"late": late.address, "other": other.address}},
+			&means{crowds: 1, record: writer, wire: wire.New()})
+		c.layRoads(t.Context(), gateway.Service{Terms: map[string]int{"late": 1, "other": 2}, Fit: []string{"late", "other"}})
+		c.advance(position{"late", 1})
+		s := &stream{chain: c, wake: make(chan struct{}, 1)}
+		for range sent + queued {
+			p := &payment{}
+			p.signings = []*signing{{payment: p, bytes: []byte("tx")}}
+			s.pending = append(s.pending, p)
+		}
+		require.True(t, s.push(position{"late", 1}))
+		first := s.flights[0]
+		testnet.Await(t, "a request on each connection", func() bool { return late.calls.Load() == sent })
+
+		ejected := c.layRoads(t.Context(), gateway.Service{Terms: map[string]int{"other": 2}, Fit: []string{"other"}})
+		require.Equal(t, []string{"late"}, ejected)
+		c.advance(position{"other", 1})
+		testnet.Await(t, "the wallet to move", func() bool { s.push(position{"other", 1}); return other.calls.Load() >= resent })
+		close(late.answer)
+		c.flying.Wait()
+		testnet.Await(t, "the wallet to read every answer", func() bool { return s.push(position{"other", 1}) })
+		c.flying.Wait()
+		require.Equal(t, resent, other.calls.Load())
+		require.EqualValues(t, sent, late.calls.Load())
+		require.Equal(t, !drains, first.hasFailed())
+		require.NoError(t, writer.Close())
+	}
+}
+
 func TestAWalletsNextPaymentsGoWhereTheGatewayPrefers(t *testing.T) {
 	s := twoRoads(t)
 	s.followBalancer()

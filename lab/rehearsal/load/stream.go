@@ -40,11 +40,16 @@ func (s *stream) push(seen position) bool {
 	}
 	mayHaveRestarted := len(s.flights) == 0 && time.Since(s.contacted) > restartTime // that would fail a flight
 	if s.bounced() || s.held < len(s.pending) && mayHaveRestarted {
-		s.held = 0
-	}
-	if s.held == 0 {
 		s.startAgain()
-		s.node = s.chooseNode()
+	}
+	if s.held == 0 || s.isDraining() {
+		s.goBack()
+		if s.node = s.chooseNode(); s.isDraining() {
+			return false
+		}
+		if !s.anyOrder() {
+			s.startAgain()
+		}
 	} else {
 		s.followBalancer()
 		s.mendGap(seen)
@@ -58,6 +63,9 @@ func (s *stream) push(seen position) bool {
 	}
 	return s.sendInOrder()
 }
+
+// isDraining reports whether the wallet's node takes no more, though it may still answer.
+func (s *stream) isDraining() bool { return s.chain.Drains && s.chain.roads.to(s.node) == nil }
 
 // followBalancer sends the next payments to another node once the gateway prefers others, as a load balancer would.
 // The earlier ones stay where they are, so both nodes must take any order.

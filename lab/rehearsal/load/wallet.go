@@ -17,7 +17,7 @@ const maxBackoff = time.Second
 // A stock node accepts a payment only if it has the one before, in its state or in its mempool, and
 // gossip is not sure to have brought that. So a wallet stays with one node while it has payments
 // pending. When it has to move, it goes to a node that has executed all that is saved, and offers
-// it the payments again, from the oldest.
+// it the payments again, from the oldest. Behind a gateway that drains, it offers a node that takes any order only those that failed.
 //
 // It has a goroutine only while it has payments, and waits for no other wallet.
 type wallet struct {

@@ -53,8 +53,8 @@ const stockLanes = 5
 
 func (pr *Programs) gatewayConfig(p *layout.Process) gateway.Config {
 	config := gateway.Config{ChainID: p.Chain, FirstHeight: pr.Layout.ChainOf(p.Chain).FirstHeight, ListenRPC: p.Host.Bind(p.RPC), ListenGRPC: p.Host.Bind(p.GRPC)}
-	if p.Chain != pr.Layout.Chain.ID {
-		config.Lanes = stockLanes
+	if config.Lanes = stockLanes; p.Chain == pr.Layout.Chain.ID {
+		config.Lanes, config.Drain = pr.Scenario.Gateway.Lanes, pr.Scenario.Gateway.Eject == scenario.Drain
 	}
 	for _, node := range p.Backends {
 		config.Nodes = append(config.Nodes, gateway.Node{Name: node.Name, RPC: p.Via(node.RPC), GRPC: p.Via(node.GRPC), Partial: pr.Scenario.Chain.FullNode && node.StockComet && node.Role != layout.FullNode})
@@ -135,6 +135,7 @@ func (pr *Programs) loadConfig(p *layout.Process) load.Config {
 		config.Daemon = &load.Daemon{FirstUser: d.FirstUser, PaymentGas: d.PaymentGas, Messages: d.Messages}
 	}
 	config.Chain.Connections = home.PublicFor(s).MostConnections() / max(len(pr.Own(pr.Layout.Role(layout.Load))), (config.Shards+1)/2) // each uses under half
+	config.Chain.Drains = s.Gateway.Eject == scenario.Drain
 	config.Chain.RefusesInBlocks = pr.rival != nil
 	for _, node := range pr.Layout.Chain.Public() {
 		if pr.rival == nil && node.Fast && !node.StockComet && s.Daemon.AllowsFastMempool() {

@@ -34,6 +34,7 @@ type Report struct {
 	CutShort *CutShort  `json:"cut_short"`
 	Payments Payments   `json:"payments"`
 	Wallets  Wallets    `json:"wallets"`
+	Gateway  Gateway    `json:"gateway"`
 	BlockGap BlockGap   `json:"block_gap_s"`
 	Links    Links      `json:"links"`
 	Packets  Packets    `json:"packets"`
@@ -124,6 +125,7 @@ func New(run *history.Run, verdict *audit.Verdict) *Report {
 		CutShort: cut,
 		Payments: payments(run),
 		Wallets:  wallets(run),
+		Gateway:  gateway(run),
 		BlockGap: blockGap(run),
 		Links:    links(run),
 		Packets:  packets(run),

@@ -59,6 +59,7 @@ func (r *Report) Facts() []Fact {
 			ifAny(p.Deferred, "told to send again") + ifAny(p.Unanswered, "sent again for want of an answer") +
 			ifAny(p.Pending, "held by a stall") + ifAny(p.Failed, "failed in their block") + ifAny(p.Resent, "sent again after code 0") + p.Fixed.inWords()},
 		{"Slowest", r.slowestInWords() + p.leftOutInWords()},
+		{"Gateway", r.Gateway.inWords()},
 		{"Blocks", fmt.Sprintf("every %s before and %s after; %s from L to L+1; %s at worst",
 			span(gap.BeforeMedian), span(gap.AfterMedian), span(gap.Handoff), span(gap.Max)) + gap.attackInWords()},
 		{"Links", r.linksInWords()},

@@ -40,6 +40,7 @@ func Parse(text string, settings ...string) (Scenario, error) {
 		Couriers:  readCouriers(file.table("couriers")),
 		Relayers:  readRelayers(file),
 		Strangers: readStrangers(file.table("strangers")),
+		Gateway:   readGateway(file.table("gateway")),
 		Load:      readLoad(file.table("load")),
 		Expect:    get(file.table("expect"), "outcome", Switched, oneOf(Switched, Waiting, Stalled)),
 	}
@@ -177,6 +178,10 @@ func readRelayers(file *table) []RelayerGroup {
 		})
 	}
 	return groups
+}
+
+func readGateway(t *table) Gateway {
+	return Gateway{Eject: get(t, "eject", Close, oneOf(Close, Drain)), Lanes: get(t, "lanes", 0, intBetween(0, 10_000))}
 }
 
 func readLoad(t *table) Load {

@@ -29,6 +29,7 @@ type Scenario struct {
 	Couriers  Couriers
 	Relayers  []RelayerGroup
 	Strangers Crowd
+	Gateway   Gateway
 	Load      Load
 	Faults    []Fault
 	Expect    Outcome
@@ -202,6 +203,25 @@ const (
 	Bisect Style = "bisect"
 	Skip   Style = "skip"
 	Hermes Style = "hermes"
+)
+
+// Gateway describes the gateways of the chain that changes hands.
+type Gateway struct {
+	Eject Ejection
+	Lanes int // how many nodes each keeps in service; with 0, that grows with the nodes
+}
+
+// Ejection is what becomes of the requests of a node that falls out of service.
+type Ejection string
+
+// The kinds of ejection.
+const (
+	// Close fails them, and each of their wallets sends all that it has pending to another node.
+	Close Ejection = "close"
+	// Drain lets the node answer them, and wallets send again only what failed. It spares a busy chain the resending. It is not the
+	// default, since real balancers and wallets are as harsh as Close. Turn it on to tell the nodes' share of a long wait from
+	// theirs. See journal/a-gentler-gateway.md.
+	Drain Ejection = "drain"
 )
 
 // Load is the traffic offered to the chain.
