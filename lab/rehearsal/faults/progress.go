@@ -20,7 +20,7 @@ type progress struct {
 	grewAt    time.Time
 	events    map[scenario.Event]moment
 	synced    []syncMark // rising
-	published int64      // the first L that was published
+	published int64      // the L that is expected, for as long as the gate is armed
 	certain   int64      // L, once the swap can't be undone
 }
 
@@ -61,11 +61,10 @@ func (p *progress) sawStatus(status *changeovertypes.QueryStatusResponse, now ti
 	if c.Phase != changeovertypes.PhaseIdle {
 		p.saw(scenario.Planned, moment{now, c.Planned.Height})
 	}
-	if p.published == 0 {
-		p.published = c.HandoffHeight
-	}
-	if p.certain == 0 && c.Phase.Swapped() {
-		p.certain = c.HandoffHeight
+	if p.certain == 0 {
+		if p.published = c.HandoffHeight; c.Phase.Swapped() {
+			p.certain = c.HandoffHeight
+		}
 	}
 }
 
@@ -86,6 +85,8 @@ func (p *progress) sawSynced(percent float64, now time.Time) {
 // origin is the moment from which a trigger counts, if it is known yet.
 func (p *progress) origin(t scenario.Trigger) (moment, bool) {
 	switch {
+	case t.Blocks == -1: // that block either swaps or withdraws the arming, and nothing says which before it is committed
+		return moment{height: p.certain}, p.certain != 0
 	case t.Blocks < 0:
 		return moment{height: p.published}, p.published != 0
 	case t.Event == scenario.Syncing:

@@ -41,7 +41,7 @@ func TestWhenEachTriggerComesDue(t *testing.T) {
 		"planned": 5, "planned+1blocks": 6, "planned+40s": 45,
 		"syncing:0%": 6, "syncing:25%": 9, "syncing:25%+2blocks": 11, "syncing:25%+3s": 12, "syncing:90%": never,
 		"ready":           never,
-		"handoff-3blocks": 17, "handoff-1blocks": 19,
+		"handoff-3blocks": 27, "handoff-2blocks": 28, "handoff-1blocks": 29,
 		"handoff": 30, "handoff+2blocks": 32, "handoff+10s": 40,
 	} {
 		trigger, err := scenario.ParseTrigger(text)
@@ -59,6 +59,23 @@ func TestWhenEachTriggerComesDue(t *testing.T) {
 			}
 		}
 		require.Equal(t, want, got, text)
+	}
+}
+
+func TestTheLastBlockOfAnArmingThatIsWithdrawnOrPutOffIsNotStruck(t *testing.T) {
+	armedFor := func(l int64) changeovertypes.Changeover {
+		return changeovertypes.Changeover{Phase: changeovertypes.PhaseArmed, HandoffHeight: l}
+	}
+	lastButOne, now := scenario.Trigger{Event: scenario.Handoff, Blocks: -1}, time.Unix(0, 0)
+	for _, verdict := range []changeovertypes.Changeover{{Phase: changeovertypes.PhaseAwaitingReadiness}, armedFor(21)} {
+		p := newProgress(0)
+		p.sawStatus(&changeovertypes.QueryStatusResponse{Height: 18, Changeover: armedFor(20)}, now)
+		p.sawHeight(19, now)
+		require.False(t, p.due(lastButOne, now), "a height is heard of before its status")
+		p.sawStatus(&changeovertypes.QueryStatusResponse{Height: 19, Changeover: verdict}, now)
+		require.False(t, p.due(lastButOne, now))
+		p.sawStatus(statusAt(29), now)
+		require.True(t, p.due(lastButOne, now))
 	}
 }
 

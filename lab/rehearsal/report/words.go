@@ -19,11 +19,15 @@ type Fact struct{ Label, Text string }
 // A Table is a heading, and then rows.
 type Table [][]string
 
-// Headline says in one sentence how the run ended.
+// Headline says in one sentence how the run ended, and then names any fault that missed its handoff.
 func (r *Report) Headline() string {
 	if r.CutShort != nil {
 		return r.CutShort.headline()
 	}
+	return r.ending() + r.missedInWords()
+}
+
+func (r *Report) ending() string {
 	var story string
 	switch {
 	case r.Outcome == record.Switched && len(r.HandoffHeights) > 1:
