@@ -83,3 +83,6 @@ K5's and K15's marks held for any failure of the audit. They now hold only if th
 
 K5's mark still depended on the machine: on five cores its run passed at 3efb17a6 and 832b862c, and failed at 7b312950. There the slowest payment waited 15 s, but 158 packets with time to spare were refunded.
 So a run that passes is now followed by one on four cores, and then three. The mark holds at the first that fails, if only for lateness.
+
+That ladder could never show a mend: below some number of cores every version fails, so the mark always held (U81, found by an internal review). The test is now the first run again, on exactly five cores at 200 a second, and refuses a machine with fewer.
+Three or four cores were weighed. On three the run does not end, so it fails for more than lateness, and no fair sharing can help so far beyond capacity. The price is that a quick machine may pass with no mend, and `make links` then asks for the mark to go. CI does not run it: its suites pick the slow tests by name.

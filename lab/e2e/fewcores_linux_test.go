@@ -5,6 +5,7 @@ package e2e
 import (
 	"encoding/json"
 	"os/exec"
+	"runtime"
 	"strconv"
 	"strings"
 	"testing"
@@ -19,17 +20,18 @@ import (
 
 // These are not parallel, so that nothing else is on their cores.
 
-// Five fast cores can carry this load, which says nothing of the bug. So each run that passes is followed by one on a core fewer.
+// This is the run that first showed the bug. Its cores and load are fixed, so that a mend makes it pass. So may quicker
+// cores: compare the mend with its parent on one machine. That is why it is in `make links`, and must stay out of CI.
 func TestStandardNodesOnFewCoresStarveNoSenderAndNoRelayer(t *testing.T) {
+	const cores = 5
+	require.GreaterOrEqual(t, runtime.NumCPU(), cores, "on fewer cores it would fail whatever the nodes did")
 	if knownbug.OpenFor(t, "K5", onlyLate, 30*time.Minute) {
 		return
 	}
-	for _, cores := range []int{5, 4, 3} {
-		requirePassed(t, rehearseOn(t, cores, "../scenarios/no-refunds.toml", "--set", "chain.node=standard"), map[string]string{
-			"2.9": "no packet went from", "3.2": "by the end of the drain", "3.8": "was not received, though it had a working relayer",
-			"4.1": `saved at height \d+, waited`, "4.3": "was not over", "6.9": "a courier was at work",
-		})
-	}
+	requirePassed(t, rehearseOn(t, cores, "../scenarios/no-refunds.toml", "--set", "chain.node=standard", "--set", "load.rate=200"), map[string]string{
+		"2.9": "no packet went from", "3.2": "by the end of the drain", "3.8": "was not received, though it had a working relayer",
+		"4.1": `saved at height \d+, waited`, "4.3": "was not over", "6.9": "a courier was at work",
+	})
 }
 
 func TestALateRelayerOnFewCoresSettlesAGreatBacklog(t *testing.T) {
