@@ -412,6 +412,7 @@ The bugs that are open are in [the README](../README.md#known-issues), each with
 - [Open bugs that have no entry of their own](open-bugs.md)
 - [Internal review 38: couriers, the view, and the fixes of the fixes](internal-review-38.md)
 - [One budget for a block](one-budget.md)
+- [A gentler gateway, and more lanes](a-gentler-gateway.md)
 
 ## Bugs
 
@@ -1280,3 +1281,4 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [B184. Stuck endpoints got their turns back together, and transfers expired](bug-B184-stuck-endpoints-were-pardoned-together.md)
 - [B185. The view's redirect shut browsers out](bug-B185-the-views-redirect-shut-browsers-out.md)
 - [B225. Tests that took one order of events for the only one](bug-B225-tests-that-assumed-an-order.md)
+- [B235. A fault that was aimed at the handoff struck an arming that was withdrawn](bug-B235-a-fault-struck-an-arming-that-was-withdrawn.md)
