@@ -413,6 +413,7 @@ The bugs that are open are in [the README](../README.md#known-issues), each with
 - [Internal review 38: couriers, the view, and the fixes of the fixes](internal-review-38.md)
 - [One budget for a block](one-budget.md)
 - [A gentler gateway, and more lanes](a-gentler-gateway.md)
+- [Why rounds end](why-rounds-end.md)
 
 ## Bugs
 

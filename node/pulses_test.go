@@ -2,6 +2,9 @@ package node_test
 
 import (
 	"bytes"
+	"fmt"
+	"io"
+	"net/http"
 	"slices"
 	"syscall"
 	"testing"
@@ -9,6 +12,8 @@ import (
 
 	"github.com/cometbft/cometbft/privval"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/testing/testport"
 )
 
 // Fifteen turns that each waited for the proposer would outlast the test's patience, and so would one that waited out the precommits.
@@ -51,6 +56,8 @@ func TestDeadProposersInARowCostARoundEachThoughOpinionsAreSplit(t *testing.T) {
 			timers.TimeoutCommit, timers.TimeoutPropose, timers.TimeoutPrevote, timers.TimeoutPrecommit = time.Second, 20*time.Second, time.Hour, time.Hour
 		}
 		patient.config.P2P.PersistentPeers, patient.config.Consensus.TimeoutPropose = "", time.Hour
+		instruments := witness.config.Instrumentation
+		instruments.Prometheus, instruments.PrometheusListenAddr = true, testport.Reserve(t)
 		start(nodes...)
 		for _, p := range nodes {
 			p.awaitReady(turns)
@@ -74,6 +81,14 @@ func TestDeadProposersInARowCostARoundEachThoughOpinionsAreSplit(t *testing.T) {
 			require.Equal(t, lost, signed.Commit.Round, "height %d", height)
 			require.EqualValues(t, address(nodes[(height-1+int64(lost))%turns]), signed.ProposerAddress, "height %d", height)
 		}
+
+		require.Contains(t, witness.logLines("A round decided no block"), fmt.Sprintf("%X", address(dead[0])))
+		reply, err := http.Get("http://" + instruments.PrometheusListenAddr + "/metrics") //nolint:noctx // the node is ours
+		require.NoError(t, err)
+		defer reply.Body.Close()
+		figures, err := io.ReadAll(reply.Body)
+		require.NoError(t, err)
+		require.Regexp(t, `changeover_node_lost_rounds_total\{.*reason="\w+"\} [1-9]`, string(figures))
 	})
 }
 

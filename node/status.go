@@ -34,5 +34,5 @@ func (n *node) view() *metrics.View {
 	if f == nil {
 		return nil
 	}
-	return &metrics.View{Last: f.tip.Last(), Query: f.ownQueries(), Self: f.env.PubKey.Address().Bytes()}
+	return &metrics.View{Last: f.tip.Last(), Query: f.ownQueries(), Self: f.env.PubKey.Address().Bytes(), LostRounds: f.lostRounds}
 }

@@ -8,6 +8,7 @@ import (
 
 	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/standard/trace"
+	"example.org/changeover/node/internal/rounds"
 )
 
 // traced marks the proposals that the application is asked to build and to check.
@@ -31,6 +32,12 @@ func traceSteps(consensus *comet.Consensus) error {
 			trace.Block(kind, state.Height, trace.Now())
 		}
 	}, func(*cmttypes.Vote) {})
+}
+
+func (f *follower) noteLostRound(height int64, round int32, proposer cmttypes.Address, why rounds.Reason) {
+	f.Log.Info("A round decided no block", "height", height, "round", round, "proposer", proposer.String(), "reason", string(why))
+	f.lostRounds.WithLabelValues(string(why)).Inc()
+	trace.Word(trace.LostRound, string(why), trace.Now())
 }
 
 // traceResults marks each block's commit, and when its results may be served.

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"iter"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,7 +24,7 @@ const Variable = "CHANGEOVER_TRACE"
 // A Kind is a point on the way from a wallet to a result.
 type Kind uint8
 
-// The subject of the first three is a transaction, and of the rest a height.
+// The subject of the first three is a transaction, of the last a [Word], and of the rest a height.
 const (
 	Came         Kind = iota + 1 // a client's broadcast of it has been read
 	Admitted                     // the mempool has taken it from that client
@@ -34,6 +35,7 @@ const (
 	Decided                      // it has a quorum of precommits
 	Executed                     // the application has committed the block
 	Vouched                      // the block's results may be served
+	LostRound                    // the node has left a round with no block decided, for that reason
 )
 
 // A Mark says when a subject passed a point.
@@ -77,6 +79,21 @@ func Tx(kind Kind, hash [32]byte, at Time) { note(Mark{kind, Subject(hash), at})
 
 // Block marks a height.
 func Block(kind Kind, height int64, at Time) { note(Mark{kind, uint64(height), at}) }
+
+// Word marks a word, of which eight bytes are kept.
+func Word(kind Kind, word string, at Time) { note(WordMark(kind, word, at)) }
+
+// WordMark is the mark that [Word] makes.
+func WordMark(kind Kind, word string, at Time) Mark {
+	var letters [8]byte
+	copy(letters[:], word)
+	return Mark{kind, binary.LittleEndian.Uint64(letters[:]), at}
+}
+
+// Word reads a subject as one.
+func (m Mark) Word() string {
+	return strings.TrimRight(string(binary.LittleEndian.AppendUint64(nil, m.Subject)), "\x00")
+}
 
 // note never waits for the disk. If that hangs, marks are dropped.
 func note(m Mark) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/changeover/internal/standard/trace"
 	"example.org/changeover/lab/audit/history"
 	"example.org/changeover/lab/audit/record"
 	"example.org/changeover/lab/audit/verify"
@@ -19,6 +20,8 @@ type Diagnosis struct {
 	Setbacks []Setback     `json:"setbacks"`
 	Timeline []Slice       `json:"timeline"`
 	Blocks   []BlockRow    `json:"blocks"`
+	// LostRounds counts by reason, and each round once for every traced node of the chain that left it under load.
+	LostRounds map[string]int `json:"lost_rounds"`
 }
 
 // ChainPace is how a chain's consensus fared under load.
@@ -59,7 +62,7 @@ type Setback struct {
 }
 
 func diagnosis(run *history.Run) Diagnosis {
-	d := Diagnosis{Roles: roleCosts(run), Machines: busiestMachines(run), Setbacks: setbacks(run), Timeline: timeline(run)}
+	d := Diagnosis{Roles: roleCosts(run), Machines: busiestMachines(run), Setbacks: setbacks(run), Timeline: timeline(run), LostRounds: lostRounds(run)}
 	for _, chain := range run.Chains {
 		rows := blockRows(run, chain)
 		if chain == run.Main {
@@ -111,6 +114,23 @@ func chainPace(chain *history.Chain, rows []BlockRow) ChainPace {
 	}
 	pace.GapMedian, pace.GapMax = quantile(gaps, 0.5), quantile(gaps, 1)
 	return pace
+}
+
+func lostRounds(run *history.Run) map[string]int {
+	reasons, loaded := map[string]int{}, underLoad(run)
+	for _, node := range run.Manifest.Nodes {
+		if node.Chain != run.Main.ID {
+			continue
+		}
+		for _, piece := range run.Traces[node.Name] {
+			for mark := range trace.Marks(piece) {
+				if mark.Kind == trace.LostRound && loaded.Holds(time.Unix(0, int64(mark.At))) {
+					reasons[mark.Word()]++
+				}
+			}
+		}
+	}
+	return reasons
 }
 
 func timeline(run *history.Run) (all []Slice) {

@@ -156,3 +156,17 @@ func TestRealMarksLeaveNothingUntracedOnEitherKindOfNode(t *testing.T) {
 	require.Contains(t, r.Cost.PerPayment.Nodes, "fast validator")
 	require.Contains(t, r.Cost.PerPayment.Nodes, "standard validator")
 }
+
+func TestLostRoundsUnderLoadAreCountedByReason(t *testing.T) {
+	run := specimenRun(t)
+	began, nodes := run.Marked(record.LoadBegan), 0
+	for _, node := range run.Manifest.Nodes {
+		if node.Chain == run.Main.ID {
+			nodes++
+		}
+		for word, at := range map[string]time.Time{"outvoted": began, "split": began.Add(time.Second), "silent": began.Add(-time.Second)} {
+			run.Traces[node.Name] = append(run.Traces[node.Name], trace.WordMark(trace.LostRound, word, trace.At(at)).Append(nil))
+		}
+	}
+	require.Equal(t, map[string]int{"outvoted": nodes, "split": nodes}, diagnosis(run).LostRounds)
+}

@@ -30,7 +30,15 @@ type View struct {
 	Last  tip.Block
 	Query proxy.AppConnQuery
 	// Self is the address of the node's consensus key.
-	Self sdk.ConsAddress
+	Self       sdk.ConsAddress
+	LostRounds prometheus.Collector
+}
+
+// LostRounds returns a counter with one label, for the reason.
+func LostRounds(chain string) *prometheus.CounterVec {
+	return prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: "changeover_node_lost_rounds_total", Help: "The rounds that decided no block, by why this node left them.", ConstLabels: prometheus.Labels{"chain_id": chain},
+	}, []string{"reason"})
 }
 
 // Serve stands in for CometBFT's server of metrics, at the same address and under the same
@@ -88,6 +96,7 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	if view == nil {
 		return
 	}
+	view.LostRounds.Collect(out)
 	picture := view.picture(m.chain)
 	if picture == nil {
 		return

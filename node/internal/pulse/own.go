@@ -1,7 +1,6 @@
 package pulse
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -16,6 +15,7 @@ import (
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/catchup"
 	"example.org/changeover/node/internal/mux"
+	"example.org/changeover/node/internal/proposers"
 	"example.org/changeover/node/internal/tip"
 	changeover "example.org/changeover/x/changeover/types"
 )
@@ -102,21 +102,12 @@ func IsMinor(self cmttypes.Address, set *cmttypes.ValidatorSet) bool {
 }
 
 func (n Node) proposesSoon(set *cmttypes.ValidatorSet) bool {
-	if !set.HasAddress(n.Self) {
-		return false
-	}
-	set = set.Copy()
-	turns := turnsAhead
+	among := turnsAhead
 	if set.Size() > largeSet {
-		turns = turnsAheadIfLarge
+		among = turnsAheadIfLarge
 	}
-	for range turns {
-		if bytes.Equal(set.GetProposer().Address, n.Self) {
-			return true
-		}
-		set.IncrementProposerPriority(1)
-	}
-	return false
+	_, soon := proposers.TurnsUntil(n.Self, set, among)
+	return soon
 }
 
 // isInReserve relies on a set's order, which is by power.

@@ -124,7 +124,7 @@ func TestANewValidatorIsHeardBeforeItsSetTakesOverAndMissedOnceItStops(t *testin
 		newNetwork(t, 1).run(t.Context(), sentry, 0, old.set, n.set)
 		time.Sleep(time.Minute)
 		synctest.Wait()
-		want := Life{time.Now().Add(leastSilence), true, 10}
+		want := Life{time.Now().Add(leastSilence), true, 10, 0}
 		require.Equal(t, want, second.Life(n.set.Validators[0].Address))
 		pause()
 		time.Sleep(time.Minute)

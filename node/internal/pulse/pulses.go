@@ -77,6 +77,8 @@ type Life struct {
 	Promised bool
 	// Height is the first block that it had not executed by then. It is 0 unless its pulses are steady.
 	Height int64
+	// Leeway is the part of the time up to Until that it has only because its pulses have been uneven.
+	Leeway time.Duration
 }
 
 // Life never waits for more than one bundle's check.
@@ -87,7 +89,8 @@ func (p *Pulses) Life(address cmttypes.Address) Life {
 	case v == nil || v.heard.IsZero():
 		return Life{}
 	case v.last.Steady:
-		return Life{v.heard.Add(max(leastSilence, 2*v.gap)), !v.last.ByStranger, v.last.Height}
+		leeway := max(0, 2*v.gap-leastSilence)
+		return Life{v.heard.Add(leastSilence + leeway), !v.last.ByStranger, v.last.Height, leeway}
 	default:
 		return Life{Until: v.heard.Add(2 * lateBeat)}
 	}

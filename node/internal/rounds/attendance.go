@@ -10,20 +10,21 @@ import (
 	"example.org/changeover/handoff"
 	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/pulse"
 	"example.org/changeover/node/internal/threshold"
 )
 
-// presence is what a validator's own signatures say of its chances as a proposer. Nobody else has a say.
-type presence int
+// A Standing is what a validator's own signatures say of its chances as a proposer. Nobody else has a say.
+type Standing int
 
+// The first gets its whole time, the next two a part, and the rest none.
 const (
-	present presence = iota
-	// doubtful has missed one height, or has just joined the set, or its pulse has stopped since its last vote was due.
-	doubtful
-	// absent has missed two heights, or a round since it joined. An offender counts as absent too, and so does a proposer that is far behind.
-	absent
-	// silent has broken its promise of a pulse, and has missed a vote or never cast one.
-	silent
+	Present  Standing = iota
+	Doubtful          // has missed one height, or has just joined the set, or its pulse has stopped since its last vote was due
+	Behind            // pulses, and has executed neither of the last two blocks
+	Absent            // has missed two heights, or a round since it joined
+	Offender          // has signed twice
+	Silent            // has broken its promise of a pulse, and has missed a vote or never cast one
 )
 
 type lastVote struct {
@@ -47,32 +48,51 @@ func (r *Rounds) forgetVotes() {
 	maps.DeleteFunc(r.votes, func(_ string, vote lastVote) bool { return vote.height < r.height-2 })
 }
 
-// presence also returns when that will have changed unless a pulse comes, or zero.
+// proposersStanding also goes by how far the proposer has come. One block behind is no fault: a third of the power is always
+// slower than the quorum, and its pulses are older than the last commit. See journal/why-rounds-end.md.
+func (r *Rounds) proposersStanding(state *comet.RoundState, needed bool) (Standing, time.Time) {
+	proposer := state.Validators.GetProposer().Address
+	life := r.pulses(proposer)
+	behind := state.Height - max(life.Height, r.votes[string(proposer)].height)
+	if behind > 0 && !needed { // a proposer that hung is missed as soon, however uneven its pulses were
+		life.Until = life.Until.Add(-life.Leeway)
+	}
+	is, until := r.standing(proposer, life, state)
+	switch {
+	case state.Proposal != nil && is != Offender:
+		is = Present
+	case life.Promised && life.Height > 0 && !until.IsZero() && behind > 1:
+		is = Behind
+	}
+	return is, until
+}
+
+// standing also returns when that will have changed unless a pulse comes, or zero.
 // A vote outranks a missing pulse, so a validator that makes none, or whose pulses are withheld, is judged by its votes.
-func (r *Rounds) presence(validator cmttypes.Address, state *comet.RoundState) (is presence, until time.Time) {
-	life, vote := r.pulses(validator), r.votes[string(validator)]
+func (r *Rounds) standing(validator cmttypes.Address, life pulse.Life, state *comet.RoundState) (is Standing, until time.Time) {
+	vote := r.votes[string(validator)]
 	stopped := life.Promised && !vote.seen.After(life.Until)
 	voted := func(height int64) bool { return vote.height >= max(1, height) }
 	switch {
 	case bytes.Equal(validator, r.self):
 	case r.offenders.has(validator):
-		is = absent
+		is = Offender
 	case time.Now().Before(life.Until):
 		until = life.Until
 	case stopped && (voted(state.Height) || voted(state.Height-1) && state.Round == 0):
-		is = doubtful
+		is = Doubtful
 	case stopped:
-		is = silent
+		is = Silent
 	case voted(state.Height - 1), state.Height == r.first:
 	case !state.LastValidators.HasAddress(validator):
-		if is = doubtful; state.Round > 0 {
-			is = absent
+		if is = Doubtful; state.Round > 0 {
+			is = Absent
 		}
 	case state.Height == r.first+1: // this node has heard too little to judge
 	case voted(state.Height - 2):
-		is = doubtful
+		is = Doubtful
 	default:
-		is = absent
+		is = Absent
 	}
 	return is, until
 }
@@ -97,8 +117,8 @@ func (r *Rounds) isLost(state *comet.RoundState) bool {
 }
 
 func (r *Rounds) isSilent(validator cmttypes.Address, state *comet.RoundState) bool {
-	is, _ := r.presence(validator, state)
-	return is == silent
+	is, _ := r.standing(validator, r.pulses(validator), state)
+	return is == Silent
 }
 
 // lacksPrecommits reports whether the last commit lacks that of a validator that has been voting, and stays in the set.
@@ -114,4 +134,16 @@ func (r *Rounds) lacksPrecommits(state *comet.RoundState) bool {
 		}
 	}
 	return false
+}
+
+// isNeeded reports whether a quorum needs the proposer's vote, now that others are silent. To give up on its block would then only add a round.
+func (r *Rounds) isNeeded(proposer *cmttypes.Validator, state *comet.RoundState) bool {
+	var power int64
+	for _, validator := range state.Validators.Validators {
+		if r.isSilent(validator.Address, state) {
+			power += validator.VotingPower
+		}
+	}
+	needed := threshold.Veto(power+proposer.VotingPower, state.Validators.TotalVotingPower()) // bears no liar, who can only lengthen one wait
+	return needed && state.Votes.Prevotes(state.Round).GetByAddress(proposer.Address) == nil
 }

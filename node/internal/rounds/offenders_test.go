@@ -18,7 +18,7 @@ func TestAProposerThatABlockShowsToSignTwiceIsHurried(t *testing.T) {
 	set, keys := cmttypes.RandValidatorSet(4, 1)
 	blocks := store.NewBlockStore(dbm.NewMemDB())
 	r := newRounds(nil, new(cmtconfig.ConsensusConfig), blocks, func(cmttypes.Address) pulse.Life { return pulse.Life{Until: time.Now().Add(time.Hour)} })
-	afterEvidenceAgainst := func(validator int32) presence {
+	afterEvidenceAgainst := func(validator int32) Standing {
 		height := blocks.Height() + 1
 		evidence, err := cmttypes.NewMockDuplicateVoteEvidenceWithValidator(height, time.Now(), keys[validator], testChain)
 		require.NoError(t, err)
@@ -28,10 +28,10 @@ func TestAProposerThatABlockShowsToSignTwiceIsHurried(t *testing.T) {
 		require.NoError(t, err)
 		blocks.SaveBlock(block, parts, &cmttypes.Commit{Height: height})
 		r.offenders.note(height)
-		is, _ := r.presence(set.GetProposer().Address, &cstypes.RoundState{Validators: set})
+		is, _ := r.proposersStanding(&cstypes.RoundState{Validators: set}, false)
 		return is
 	}
 	proposer, _ := set.GetByAddress(set.GetProposer().Address)
-	require.Equal(t, present, afterEvidenceAgainst((proposer+1)%4))
-	require.Equal(t, absent, afterEvidenceAgainst(proposer))
+	require.Equal(t, Present, afterEvidenceAgainst((proposer+1)%4))
+	require.Equal(t, Offender, afterEvidenceAgainst(proposer))
 }

@@ -1,12 +1,12 @@
 package rounds
 
 import (
-	"bytes"
 	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/node/internal/proposers"
 	"example.org/changeover/node/internal/threshold"
 )
 
@@ -16,25 +16,14 @@ const (
 	longestStay   = 1500 * time.Millisecond
 )
 
-// TakeLastTurn has a validator that is stopping propose first, if its turn is that near.
+// TakeLastTurn has a validator that is stopping propose first, if its turn is that near and the others have a quorum.
 func TakeLastTurn(self cmttypes.Address, state func() *comet.RoundState, blocksCome func() bool) {
-	turn := nextTurn(self, state())
-	for began := time.Now(); time.Since(began) < longestStay && blocksCome() && state().Height <= turn; {
+	now := state()
+	ahead, near := proposers.TurnsUntil(self, now.Validators, turnsUnmissed+1)
+	if _, own := now.Validators.GetByAddress(self); !near || threshold.Veto(own.VotingPower, now.Validators.TotalVotingPower()) { // no conclusion rests on it
+		return
+	}
+	for turn, began := now.Height+int64(ahead), time.Now(); time.Since(began) < longestStay && blocksCome() && state().Height <= turn; {
 		time.Sleep(10 * time.Millisecond)
 	}
-}
-
-// nextTurn returns 0 unless it is near, and the others have a quorum.
-func nextTurn(self cmttypes.Address, state *comet.RoundState) (height int64) {
-	set := state.Validators.Copy()
-	if _, own := set.GetByAddress(self); own == nil || threshold.Veto(own.VotingPower, set.TotalVotingPower()) { // no conclusion rests on it
-		return 0
-	}
-	for ahead := range int64(turnsUnmissed + 1) {
-		if bytes.Equal(set.GetProposer().Address, self) {
-			return state.Height + ahead
-		}
-		set.IncrementProposerPriority(1)
-	}
-	return 0
 }

@@ -4,6 +4,7 @@
 package rounds
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -24,8 +25,8 @@ type Rounds struct {
 	Waiting func() int
 	// Checking reports whether transactions are in line for the application. It too is used only without Demand.
 	Checking func() bool
-	// Vouched returns the last block that a quorum has executed, as far as the node knows.
-	Vouched func() int64
+	// Lost is told of each round that the node leaves with no block decided.
+	Lost func(height int64, round int32, proposer cmttypes.Address, why Reason)
 	// Own is shown each of the node's own messages, before consensus takes it in.
 	Own func(*consensusproto.Message)
 
@@ -37,19 +38,21 @@ type Rounds struct {
 	// news holds a token once a wait should be looked at again.
 	news chan struct{}
 
-	mu     sync.Mutex
-	first  int64 // the height at which consensus started
-	height int64
-	votes  map[string]lastVote // by address
-	pace   pace
-	ready  quorumReady
+	mu       sync.Mutex
+	first    int64 // the height at which consensus started
+	height   int64
+	round    int32
+	proposer cmttypes.Address
+	gaveUp   Reason              // on that round, if the node has
+	votes    map[string]lastVote // by address
+	pace     pace
 	// commits is how long the node took to save and execute each of its last blocks.
 	commits [4]time.Duration
 }
 
 func newRounds(self cmttypes.Address, timers *cmtconfig.ConsensusConfig, blocks wholeBlocks, pulses func(cmttypes.Address) pulse.Life) *Rounds {
 	return &Rounds{
-		Own: func(*consensusproto.Message) {}, Vouched: func() int64 { return 0 }, Checking: func() bool { return false },
+		Own: func(*consensusproto.Message) {}, Lost: func(int64, int32, cmttypes.Address, Reason) {}, Checking: func() bool { return false },
 		self: self, timers: timers, blocks: blocks, pulses: pulses, offenders: newOffenders(blocks), news: make(chan struct{}, 1),
 		votes: map[string]lastVote{}, pace: pace{usual: timers.TimeoutCommit, reserve: fullReserve},
 	}
@@ -65,7 +68,7 @@ func Attach(state *comet.Consensus, timers *cmtconfig.ConsensusConfig, blocks co
 	state.SetTimeoutTicker(newTicker(stock.ScheduleTimeout, r.news, func() {
 		*log = &quickLog{WAL: *log, own: r.Own}
 		r.startAt(state.GetRoundState().Height)
-	}, func(w waiting) ending { return r.end(w, state.GetRoundState()) }))
+	}, func(w waiting) Ending { return r.end(w, state.GetRoundState()) }))
 	return r, comet.Overhear(state, "rounds", r.stepped, r.Saw)
 }
 
@@ -79,6 +82,13 @@ func (r *Rounds) startAt(height int64) {
 func (r *Rounds) stepped(state *comet.RoundState) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if state.Height != r.height || state.Round != r.round {
+		if state.Height == r.height {
+			r.Lost(r.height, r.round, r.proposer, cmp.Or(r.gaveUp, outvoted))
+		}
+		r.round, r.gaveUp = state.Round, ""
+	}
+	r.proposer = state.Validators.GetProposer().Address
 	switch {
 	case state.Step == comet.RoundStepPrevote && state.Proposal != nil:
 		r.pace.validators = state.Validators.Size()

@@ -100,10 +100,10 @@ func (s *sitting) waits(step cstypes.RoundStepType, asked time.Duration) time.Du
 	s.state.Step = step
 	for w := (waiting{timeout{asked, 10, s.state.Round, step}, time.Now()}); ; {
 		end := s.end(w, s.state)
-		if require.Equal(s.t, step, end.step); !end.at.After(time.Now()) {
+		if require.Equal(s.t, step, end.Step); !end.At.After(time.Now()) {
 			return time.Since(w.began)
 		}
-		time.Sleep(time.Until(end.at))
+		time.Sleep(time.Until(end.At))
 	}
 }
 
@@ -160,7 +160,7 @@ func TestEachOfManyDeadProposersInARowCostsOneExchangeOfVotes(t *testing.T) {
 			proposal := waiting{timeout{timeoutPropose, 10, s.state.Round, cstypes.RoundStepPropose}, time.Now()}
 			require.Zero(t, s.end(proposal, s.state))
 			s.vote(prevote, noBlock, validators-1)
-			require.Equal(t, ending{cstypes.RoundStepPrevoteWait, time.Now()}, s.end(proposal, s.state))
+			require.Equal(t, Ending{cstypes.RoundStepPrevoteWait, time.Now(), outvoted}, s.end(proposal, s.state))
 			for i := dead; i < validators; i++ {
 				s.vote(precommit, noBlock, i)
 			}
@@ -290,7 +290,7 @@ func TestLatePrecommitsAreWaitedForUntilTheyCome(t *testing.T) {
 func TestTheTickerEndsOnlyTheLatestWaitOnceAndHeedsNews(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		news, lengths := make(chan struct{}, 1), make(chan time.Duration, 3)
-		waits := newTicker(func(timeout) {}, news, func() {}, func(w waiting) ending { return ending{w.Step, w.began.Add(<-lengths)} })
+		waits := newTicker(func(timeout) {}, news, func() {}, func(w waiting) Ending { return Ending{Step: w.Step, At: w.began.Add(<-lengths)} })
 		latest, began := timeout{Height: 5, Round: 1, Step: cstypes.RoundStepPropose}, time.Now()
 		waits.ScheduleTimeout(latest)
 		waits.ScheduleTimeout(timeout{Height: 5, Step: cstypes.RoundStepNewHeight}) // as CometBFT does after replaying its log

@@ -26,16 +26,10 @@ type waiting struct {
 	began time.Time
 }
 
-// An ending says which step to end, and when. Until then it is only a forecast. The zero value ends none.
-type ending struct {
-	step comet.RoundStepType
-	at   time.Time
-}
-
 // ticker takes the place of CometBFT's. Like that one, it keeps only the latest wait. But it asks anew when that should end, whenever there is news.
 type ticker[T ~timeout] struct {
 	starting func()
-	end      func(waiting) ending
+	end      func(waiting) Ending
 	news     chan struct{}
 	ends     chan T
 	stop     context.CancelFunc
@@ -45,7 +39,7 @@ type ticker[T ~timeout] struct {
 }
 
 // newTicker is given a method of CometBFT's own ticker, from which the compiler learns the type's name.
-func newTicker[T ~timeout](_ func(T), news chan struct{}, starting func(), end func(waiting) ending) *ticker[T] {
+func newTicker[T ~timeout](_ func(T), news chan struct{}, starting func(), end func(waiting) Ending) *ticker[T] {
 	return &ticker[T]{starting: starting, end: end, news: news, ends: make(chan T), stop: func() {}}
 }
 
@@ -89,12 +83,12 @@ func (t *ticker[T]) run(ctx context.Context) {
 		w, asked := t.latest, time.Now()
 		t.mu.Unlock()
 		end := t.end(w)
-		w.Step, due = end.step, nil
-		if end.step == 0 || w.timeout == ended {
+		w.Step, due = end.Step, nil
+		if end.Step == 0 || w.timeout == ended {
 			continue
 		}
-		if end.at.After(asked) {
-			due = time.After(time.Until(end.at))
+		if end.At.After(asked) {
+			due = time.After(time.Until(end.At))
 			continue
 		}
 		select {

@@ -1,13 +1,9 @@
 package rounds
 
 import (
-	"bytes"
 	"time"
 
-	cmttypes "github.com/cometbft/cometbft/types"
-
 	"example.org/changeover/internal/compat/comet"
-	"example.org/changeover/node/internal/threshold"
 )
 
 const (
@@ -18,114 +14,92 @@ const (
 	neededPatience = 4
 )
 
-// end says when a wait should end, for all that is known now.
-func (r *Rounds) end(w waiting, state *comet.RoundState) ending {
-	if w.Height != state.Height || w.Round != state.Round {
-		return ending{}
-	}
-	state = r.steadied(*state, w.began)
-	var demand float64
-	proposer, usual := state.Validators.GetProposer().Address, state.StartTime
-	if r.Demand != nil {
-		demand = r.Demand()
-	} else if r.Waiting != nil && state.Step == comet.RoundStepNewHeight && bytes.Equal(proposer, r.self) {
-		usual = later(r.makingUp(state), r.afterChecks(w))
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	is, until := r.presence(proposer, state)
-	due, at := r.pace.due(state.CommitTime, usual, demand), w.began.Add(w.Duration)
-	pulsing := !until.IsZero()
-	switch outrun, again := r.outruns(state.Validators.GetProposer(), state, due); {
-	case state.Proposal != nil && !r.offenders.has(proposer):
-		is = present
-	case outrun:
-		is = max(is, absent)
-	case !again.IsZero():
-		until = earlier(again, until)
-	}
-	lost := (w.Round < firstRounds || is != present) && r.isLost(state)
-	if r.Demand != nil { // which may grow meanwhile
-		due = earlier(due, time.Now().Add(r.pace.least()/4))
-	}
+// A Reason is why a node gave up on a round. It is one of these, or names its proposer's [Standing]. A trace has room for eight letters.
+type Reason string
 
+const (
+	partial  Reason = "partial"  // the proposal came in time, and not all of its parts
+	split    Reason = "split"    // the votes that could have decided it did not
+	outvoted Reason = "outvoted" // others gave up first, or rejected the block
+)
+
+var passedOver = [...]Reason{Present: "timeout", Doubtful: "doubtful", Behind: "behind", Absent: "absent", Offender: "offender", Silent: "silent"}
+
+// A Wait is one of CometBFT's timeouts, with all that bears on it at one moment.
+type Wait struct {
+	Step, Reached comet.RoundStepType // the step that it ends, and the one that consensus is in
+	Round         int32
+	Began         time.Time
+	Length        time.Duration // as CometBFT has asked
+
+	Proposer Standing
+	Until    time.Time // when that standing changes unless a pulse comes, or zero
+	Proposed bool
+	Needed   bool // it pulses, and there is no quorum without it
+
+	// The pause ends at Start by timeout_commit, and at Due by demand. Late precommits are worth waiting for until Counted.
+	Start, Due, Counted time.Time
+	// Doubt is the time for a doubtful proposer. Any proposer also gets Slack.
+	Doubt, Slack time.Duration
+
+	Lost, PrevotedNil    bool
+	OwnTurn, OwnTurnNext bool
+}
+
+// An Ending says which step to end, when and why. Until then it is only a forecast. The zero value ends none.
+type Ending struct {
+	Step comet.RoundStepType
+	At   time.Time
+	Why  Reason // empty for the pause
+}
+
+// End is the rule for every wait. It reads no clock, and nothing but w.
+func (w Wait) End() Ending {
+	lost, gone := w.Lost && (w.Round < firstRounds || w.Proposer != Present), w.Proposer >= Absent
 	switch {
-	case w.Step == comet.RoundStepPropose && state.Step == comet.RoundStepPrevote && (is >= absent || lost) && r.prevotedNil(state):
-		return ending{comet.RoundStepPrevoteWait, w.began} // the precommit goes with the prevote, so the round takes one exchange
-	case state.Step > w.Step:
-		return ending{}
+	case w.Step == comet.RoundStepPropose && w.Reached == comet.RoundStepPrevote && w.PrevotedNil && (w.Proposer >= Behind || lost):
+		return Ending{comet.RoundStepPrevoteWait, w.Began, outvoted} // the precommit goes with the prevote, so the round takes one exchange
+	case w.Reached > w.Step:
+		return Ending{}
+	case w.Step == comet.RoundStepNewHeight:
+		return Ending{Step: w.Step, At: w.endOfPause(lost)}
+	case w.Step == comet.RoundStepPropose && gone:
+		return Ending{w.Step, w.Began, passedOver[w.Proposer]}
+	}
+	end := Ending{w.Step, w.Began.Add(w.Length), split}
+	if lost {
+		end.At, end.Why = w.Began, outvoted
+	} else if w.Step == comet.RoundStepPropose {
+		if end.At, end.Why = earlier(w.patience(), w.Until), passedOver[w.Proposer]; w.Proposed {
+			end.Why = partial
+		}
+	}
+	if w.Step == comet.RoundStepPrecommitWait && w.OwnTurnNext {
+		end.At = later(end.At, w.Due) // what is left of the pause
+	}
+	return end
+}
+
+func (w Wait) endOfPause(lost bool) time.Time {
+	switch {
 	case lost:
-		at = w.began
-	case w.Step == comet.RoundStepNewHeight && is >= absent: // its round overlaps the pause
-		at = r.afterLatePrecommits(w, state)
-	case w.Step == comet.RoundStepNewHeight && (is == doubtful || bytes.Equal(proposer, r.self)):
-		at = later(due, r.afterLatePrecommits(w, state))
-	case w.Step == comet.RoundStepNewHeight: // it need not hurry, since it prevotes as soon as it has a block
-		at = earlier(at, until)
-	case w.Step == comet.RoundStepPropose:
-		at = earlier(r.patience(w, state, is, pulsing, due), until)
+		return w.Began
+	case w.Proposer >= Absent: // its round overlaps the pause
+		return w.Counted
+	case w.Proposer != Present || w.OwnTurn:
+		return later(w.Due, w.Counted)
 	}
-	if w.Step == comet.RoundStepPrecommitWait && due.After(at) && bytes.Equal(state.Validators.CopyIncrementProposerPriority(1).GetProposer().Address, r.self) {
-		at = due // what is left of the pause
-	}
-	return ending{w.Step, at}
-}
-
-// afterChecks has a standard proposer go on checking for a moment, if its last block has left little of the pause for that. The next
-// would otherwise be small, and the one after it longer still. See journal/checks-by-precedent.md.
-func (r *Rounds) afterChecks(w waiting) time.Time {
-	const longest, poll = 250 * time.Millisecond, 5 * time.Millisecond
-	if !r.Checking() {
-		return time.Time{}
-	}
-	return earlier(time.Now().Add(poll), w.began.Add(longest))
-}
-
-// steadied puts CometBFT's times on the steady clock. They go by the wall clock, so if that is set back they lie in
-// the future. But the commit came before the wait began, and the pause after it is no longer than timeout_commit.
-func (r *Rounds) steadied(state comet.RoundState, began time.Time) *comet.RoundState {
-	now := time.Now()
-	state.CommitTime = earlier(now.Add(state.CommitTime.Sub(now)), began)
-	state.StartTime = earlier(now.Add(state.StartTime.Sub(now)), began.Add(r.timers.TimeoutCommit))
-	return &state
-}
-
-// afterLatePrecommits leaves distant validators time to get into the last commit, since they are jailed for those that leave them out.
-func (r *Rounds) afterLatePrecommits(w waiting, state *comet.RoundState) time.Time {
-	const toCome, toBeCounted = 4, 16 // parts of timeout_commit
-	if !r.lacksPrecommits(state) {
-		return w.began
-	}
-	return later(state.CommitTime.Add(r.timers.TimeoutCommit/toCome), w.began.Add(r.timers.TimeoutCommit/toBeCounted))
+	return earlier(w.Began.Add(w.Length), w.Until) // it need not hurry, since it prevotes as soon as it has a block
 }
 
 // patience is until when a proposer is waited for. Every round hears from over two-thirds of the power,
 // so the honest among those always get their whole time, which grows with the round. Liveness rests on that.
-func (r *Rounds) patience(w waiting, state *comet.RoundState, is presence, pulsing bool, due time.Time) time.Time {
+func (w Wait) patience() time.Time {
 	switch {
-	case is >= absent:
-		return w.began
-	case is == doubtful:
-		return later(w.began, due).Add(r.timers.TimeoutPropose/4 + r.slack())
-	case pulsing && r.isNeeded(state.Validators.GetProposer(), state):
-		w.Duration *= neededPatience
+	case w.Needed:
+		w.Length *= neededPatience
+	case w.Proposer != Present:
+		return later(w.Began, w.Due).Add(w.Doubt + w.Slack)
 	}
-	return later(w.began, state.StartTime).Add(w.Duration + r.slack())
-}
-
-// isNeeded reports whether a quorum needs the proposer's vote, now that others are silent. To give up on its block would then only add a round.
-func (r *Rounds) isNeeded(proposer *cmttypes.Validator, state *comet.RoundState) bool {
-	var power int64
-	for _, validator := range state.Validators.Validators {
-		if r.isSilent(validator.Address, state) {
-			power += validator.VotingPower
-		}
-	}
-	needed := threshold.Veto(power+proposer.VotingPower, state.Validators.TotalVotingPower()) // bears no liar, who can only lengthen one wait
-	return needed && state.Votes.Prevotes(state.Round).GetByAddress(proposer.Address) == nil
-}
-
-func (r *Rounds) prevotedNil(state *comet.RoundState) bool {
-	index, _ := state.Validators.GetByAddress(r.self)
-	return index >= 0 && state.Votes.Prevotes(state.Round).BitArrayByBlockID(cmttypes.BlockID{}).GetIndex(int(index))
+	return later(w.Began, w.Start).Add(w.Length + w.Slack)
 }
