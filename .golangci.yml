@@ -110,7 +110,7 @@ linters:
             - {pkg: example.org/changeover/node/internal/appstore, desc: the foundation imports no store}
         # One seam holds what a new release of CometBFT may move.
         seam:
-          files: ["$all", "!$test", "!${config-path}/internal/compat/**", "!${config-path}/internal/module/decided/**", "!${config-path}/lab/**", "!${config-path}/internal/ibcclient/ibcclienttest/**"]
+          files: ["$all", "!$test", "!${config-path}/internal/compat/**", "!${config-path}/internal/module/decided/**", "!${config-path}/internal/module/reindex/**", "!${config-path}/lab/**", "!${config-path}/internal/ibcclient/ibcclienttest/**"]
           deny:
             - {pkg: github.com/cometbft/cometbft/consensus, desc: use internal/compat/comet}
             - {pkg: github.com/cometbft/cometbft/blocksync, desc: use internal/compat/comet}

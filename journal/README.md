@@ -1274,6 +1274,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [B168. A joiner that takes a state from before SDK 0.54 is stuck (open)](bug-B168-a-join-before-sdk-054.md)
 - [B169. `join` downloads a snapshot for ever if the disk is too small (open)](bug-B169-a-disk-too-small-for-a-snapshot.md)
 - [B170. A needed validator that has executed an upgrade's block cannot repair itself (open)](bug-B170-a-needed-validator-at-an-upgrade.md)
+- [B171. A stock node that was stopped during a block never indexed it](bug-B171-a-block-that-was-never-indexed.md)
 - [B179. A clock that was behind freed restored validators, and they forked](bug-B179-a-slow-clock-freed-restored-validators.md)
 - [B180. Transactions that awaited their turns hid all behind them](bug-B180-those-that-wait-hid-the-rest.md)
 - [B181. One transaction ended all searches by a key](bug-B181-a-forged-mark-in-the-index.md)

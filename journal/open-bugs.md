@@ -10,7 +10,6 @@ Nothing was tried yet for these.
 
 | Bug | How it shows | Cause |
 |---|---|---|
-| B171 | After a SIGTERM, a stock full node has a block, but `tx` finds none of its 300 payments. Random runs met it twice. | CometBFT stops the indexer before consensus, and no start indexes the block again. |
 | B172 | After an amendment of pay, `status` and the doctor say that a healthy client needs the handoff header. | `Gatherer.readHandoffs` lists every swap, even one that changed no power. |
 | B173 | The view shows no missed blocks for an overlap's old validator. B148 fixed its other answers about leavers. | Not traced |
 | B174 | Once a member names x/gov's account as its payee, `propose check` fails every amendment, which passes all the same. | The tool takes every module's account for blocked. |

@@ -18,7 +18,6 @@ import (
 
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/daemon"
-	"example.org/changeover/internal/testing/knownbug"
 	adopted "example.org/changeover/x/changeover/daemon"
 )
 
@@ -46,9 +45,6 @@ func init() {
 
 func TestAStockNodeThatIsStoppedDuringABlockFindsItsTransactions(t *testing.T) {
 	p := newNetwork(t, 1, 0)[0]
-	if knownbug.Open(t, "B171", `(?s)\) not found.*the block was never indexed`) {
-		return
-	}
 	p.kind, p.snapshotEvery = slowStockDaemon, 1000*snapshotEvery
 	// The sender's queries would wait for the block, and the stop for the sender.
 	require.NoError(t, os.WriteFile(p.path("config", "app.toml"), []byte("heartbeats = false\n"), 0o600))

@@ -16,10 +16,10 @@ import (
 	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/proxy"
 	sm "github.com/cometbft/cometbft/state"
-	indexers "github.com/cometbft/cometbft/state/indexer/block"
-	"github.com/cometbft/cometbft/state/txindex"
 	"github.com/cometbft/cometbft/store"
 	"github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/module/reindex"
 )
 
 // MayBeRefused is true from CometBFT 0.39 on.
@@ -32,7 +32,7 @@ func Apply(ctx context.Context, c *config.Config, app abci.Application, database
 	return d.open, err
 }
 
-// ApplyOnDisk is [Apply] for a CometBFT that opens its own databases. It also puts the block in CometBFT's index, which a start does not bring up to date.
+// ApplyOnDisk is [Apply] for a CometBFT that opens its own databases. It also puts the block in CometBFT's index.
 func ApplyOnDisk(ctx context.Context, c *config.Config, app abci.Application) (applied bool, err error) {
 	d := &disk{c, config.DefaultDBProvider, map[string]dbm.DB{}}
 	applied, err = d.apply(ctx, app, d.index)
@@ -120,15 +120,11 @@ func (d *disk) apply(ctx context.Context, app abci.Application, show func(*types
 }
 
 func (d *disk) index(block *types.Block, results *abci.ResponseFinalizeBlock) error {
-	txs, blocks, err := indexers.IndexerFromConfig(d.config, d.open, block.ChainID)
+	index, err := reindex.Open(d.config, d.open, block.ChainID)
 	if err != nil {
 		return err
 	}
-	var batch txindex.Batch
-	for i, result := range results.TxResults[:min(len(results.TxResults), len(block.Txs))] {
-		batch.Ops = append(batch.Ops, &abci.TxResult{Height: block.Height, Index: uint32(i), Tx: block.Txs[i], Result: *result})
-	}
-	return errors.Join(blocks.Index(types.EventDataNewBlockEvents{Height: block.Height, Events: results.Events, NumTxs: int64(len(block.Txs))}), txs.AddBatch(&batch))
+	return index.Add(block, results)
 }
 
 // shown shows a block's results before anything is saved, so a node that dies meanwhile shows them again.

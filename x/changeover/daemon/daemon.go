@@ -3,6 +3,7 @@
 package daemon
 
 import (
+	"log/slog"
 	"reflect"
 
 	cmtconfig "github.com/cometbft/cometbft/config"
@@ -41,6 +42,9 @@ func WithRoom(newApp servertypes.AppCreator) servertypes.AppCreator {
 		if config.RootDir != "" {
 			if err := applyDecided(app, config, settings); err != nil {
 				panic(err)
+			}
+			if err := indexMissed(config, settings); err != nil {
+				slog.Error(unindexed, "err", err)
 			}
 		}
 		return newApplication(app, config, &ready.Watch{}, false)

@@ -82,6 +82,9 @@ func (s *start) wrap(app servertypes.Application, _ servertypes.AppOptions) serv
 	if err := applyDecided(app, s.Config, s.Viper); err != nil {
 		s.log().Error("CometBFT may refuse the block at which the node stopped", "err", err)
 	}
+	if err := indexMissed(s.Config, s.Viper); err != nil {
+		s.log().Error(unindexed, "err", err)
+	}
 	return newApplication(app, s.Config, &s.watch, s.sends)
 }
 
