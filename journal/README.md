@@ -414,6 +414,7 @@ The bugs that are open are in [the README](../README.md#known-issues), each with
 - [One budget for a block](one-budget.md)
 - [A gentler gateway, and more lanes](a-gentler-gateway.md)
 - [Why rounds end](why-rounds-end.md)
+- [Two cores, again](two-cores-again.md)
 
 ## Bugs
 
