@@ -115,7 +115,7 @@ func (s *Store) newAppOn(db dbm.DB) (servertypes.Application, error) {
 	if err := wasmfiles.Mend(s.Comet.RootDir); err != nil {
 		return nil, fmt.Errorf("repair wasmvm's files: %w", err)
 	}
-	return cosmos.Create(s.newApp, s.ServerCtx.Logger, db, s.ServerCtx.Viper), nil
+	return cosmos.Create(s.newApp, packetsAtDebug{s.ServerCtx.Logger}, db, s.ServerCtx.Viper), nil
 }
 
 // OpenChunked opens the chunked store, unless it is open, and offers it to peers.
