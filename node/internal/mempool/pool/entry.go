@@ -1,7 +1,6 @@
 package pool
 
 import (
-	"strings"
 	"sync/atomic"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -28,8 +27,6 @@ const (
 	classes
 )
 
-const recvPacketURL = "MsgRecvPacket"
-
 // isBulky is true of a transaction that is several times as large as a payment needs to be.
 func isBulky(tx []byte) bool { return len(tx) > bulkyBytes }
 
@@ -50,8 +47,6 @@ type entry struct {
 	gas    uint64
 	// fees are known only if the application has a [typed.Checker], and so charges them as the SDK does.
 	fees []fee
-	// delivers packets. ibc-go looks at their deadlines only in a first check.
-	delivers bool
 	// heavy may have to wait long for a block; see [blockLimits.isHeavy].
 	heavy bool
 	// unorderedSigners are those of one that has no claims.
@@ -118,9 +113,7 @@ func describe(in incoming, tx sdk.Tx) (*entry, error) {
 		return e, nil
 	}
 	for _, message := range tx.GetMsgs() {
-		url := sdk.MsgTypeURL(message)
-		e.delivers = e.delivers || strings.HasSuffix(url, recvPacketURL)
-		if !mempool.IsProtocol(url) {
+		if !mempool.IsProtocol(sdk.MsgTypeURL(message)) {
 			e.class = payments
 		}
 	}

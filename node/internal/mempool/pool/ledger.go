@@ -17,6 +17,8 @@ import (
 	sdkmempool "github.com/cosmos/cosmos-sdk/types/mempool"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
+	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
+	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 	"github.com/holiman/uint256"
 
 	"example.org/changeover/internal/compat/cosmos"
@@ -269,7 +271,7 @@ func (v *view) check(branch storetypes.MultiStore, e *entry, tx sdk.Tx, d depth)
 	v.pretend(branch, e.claims...)
 	ctx := v.ctx.WithMultiStore(branch).WithTxBytes(e.tx).WithEventManager(sdk.NewEventManager()).
 		WithGasMeter(storetypes.NewInfiniteGasMeter()).WithBlockGasMeter(storetypes.NewInfiniteGasMeter())
-	if d == again && !e.delivers {
+	if d == again && !slices.ContainsFunc(tx.GetMsgs(), v.deliversLate) {
 		ctx = ctx.WithIsReCheckTx(true)
 	}
 	if ante := v.app.AnteHandler(); ante != nil {
@@ -282,6 +284,13 @@ func (v *view) check(branch storetypes.MultiStore, e *entry, tx sdk.Tx, d depth)
 		_, err = v.post(ctx.WithMultiStore(branch.CacheMultiStore()), tx, false, true)
 	}
 	return err
+}
+
+// deliversLate is true of a message whose packet has expired. ibc-go sees that only in a first check, which also verifies every proof and header.
+// In IBC v2 it makes no difference between the two.
+func (v *view) deliversLate(message sdk.Msg) bool {
+	m, delivers := message.(*channeltypes.MsgRecvPacket)
+	return delivers && channeltypes.NewTimeout(m.Packet.TimeoutHeight, m.Packet.TimeoutTimestamp).Elapsed(clienttypes.GetSelfHeight(v.ctx), uint64(v.ctx.BlockTime().UnixNano()))
 }
 
 // recheck checks a waiting entry again, and leaves its effects in the branch if it is still good.

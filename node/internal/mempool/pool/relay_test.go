@@ -8,12 +8,15 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 	host "github.com/cosmos/ibc-go/v10/modules/core/24-host"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
+	"example.org/changeover/internal/larkspur"
+	"example.org/changeover/internal/larkspur/larkspurtest"
 )
 
 func TestAWaitingDeliveryIsEvictedOnceItsPacketExpires(t *testing.T) {
@@ -63,7 +66,7 @@ func TestAWaitingDeliveryIsEvictedOnceItsPacketExpires(t *testing.T) {
 	require.NoError(t, errors.Join(err, inTime))
 	require.Equal(t, []int{0, 1, 0}, held)
 	require.ErrorIs(t, late, channeltypes.ErrTimeoutElapsed)
-	require.Empty(t, stock.Log, "ibc-go has mended this, and entry.delivers can go")
+	require.Empty(t, stock.Log, "ibc-go has mended this, and view.deliversLate can go")
 }
 
 func sentPacket(t *testing.T, receipt *ibcclient.Receipt) channeltypes.Packet {
@@ -72,4 +75,18 @@ func sentPacket(t *testing.T, receipt *ibcclient.Receipt) channeltypes.Packet {
 	event, err := ibcclient.ParsePacketEvent(receipt.Events[i])
 	require.NoError(t, err)
 	return event.Packet
+}
+
+func TestADeliveryIsCheckedInFullAgainOnlyFromItsPacketsLastHeight(t *testing.T) {
+	var rechecks []bool
+	c := newSerialChain(t, true, func(_ *larkspur.App, ctx sdk.Context, _ sdk.Tx, _ func(sdk.Context) (sdk.Context, error)) (sdk.Context, error) {
+		rechecks = append(rechecks, ctx.IsReCheckTx())
+		return ctx, nil
+	})
+	timeout := clienttypes.NewHeight(clienttypes.ParseChainID(larkspurtest.ChainID), uint64(c.app.LastBlockHeight())+2)
+	packet := channeltypes.NewPacket([]byte("data"), 1, "transfer", "channel-1", "transfer", "channel-0", timeout, 0)
+	c.submit(larkspurtest.Tx(t, people, 1, 0, channeltypes.NewMsgRecvPacket(packet, []byte("proof"), timeout, people.Address(1).String())))
+	c.commit()
+	c.commit()
+	require.Equal(t, []bool{false, true, false}, rechecks)
 }
