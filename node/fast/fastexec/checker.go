@@ -50,7 +50,10 @@ func (c *checker) Admits(envelope *typed.Tx, decoded sdk.Tx) (_ typed.Standing, 
 	}
 	gasLeft := tx.Gas - l.gas
 	c.giveBack(l)
-	return standing, decoded == nil || c.passesChecks(tx, decoded, gasLeft)
+	if ok = decoded == nil || c.passesChecks(tx, decoded, gasLeft); ok && decoded != nil {
+		c.admitted.keep(envelope, decoded.GetMsgs())
+	}
+	return standing, ok
 }
 
 func (c *checker) borrow() *ledger {

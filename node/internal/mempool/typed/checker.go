@@ -11,7 +11,7 @@ import (
 type Checker interface {
 	// Admits is true if the application would accept tx after any earlier transactions of its Signer, provided that the account's funds
 	// cover all their fees. False is no verdict. If decoded is nil it admits only payments. Otherwise the caller has validated the
-	// messages, and found that they need no other signer.
+	// messages, and found that they need no other signer, and must not use them again if they are admitted.
 	Admits(tx *Tx, decoded sdk.Tx) (Standing, bool)
 }
 
