@@ -70,7 +70,8 @@ func (p *Pool) prepare(in incoming, from origin, how depth) (*candidate, error) 
 		return nil, Invalid{err}
 	}
 	isSigners := ordinary && slices.Equal(c.claims, []claim{claimOf(&envelope)})
-	verified := isSigners && v.isSigned(&envelope)
+	isSpent := isSigners && p.app == nil && envelope.Sequence < v.sequence(c.claims[0].account) // as an old one's is, if it is sent again
+	verified := isSigners && !isSpent && v.isSigned(&envelope)
 	c.mayQueue = verified && c.class == payments && !isBulky(in.tx)
 	switch {
 	case verified && p.app != nil:

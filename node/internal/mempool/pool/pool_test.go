@@ -285,3 +285,14 @@ func TestATrustedPeerIsCaughtIfItsPaymentsAreInAnothersName(t *testing.T) {
 	peer.learn(inFull, c.hear(junk, inFull))
 	require.Zero(t, peer)
 }
+
+func TestAnOldTransactionThatIsSentAgainIsRefusedWithoutItsSignaturesCheck(t *testing.T) {
+	c, old := newChain(t, testLimits), pay(t, 1, 0)
+	c.commit(old)
+	c.Pool = New(c.app.BaseApp, c.app.Codec, testLimits) // as after a restart
+	c.commit()
+	read, err := c.prepare(incomingOf(old), fromClient, inFull)
+	require.NoError(t, err)
+	require.False(t, read.mayQueue, "which only a verified one may")
+	require.ErrorContains(t, c.admit(read), "expected 1, got 0")
+}
