@@ -34,7 +34,7 @@ func lieOnRoutes(routes rpccore.RoutesMap, lying func() bool) {
 // unlessAboutBlocks keeps a fast node from answering with the true block that it has encoded for others.
 func unlessAboutBlocks(honest nodehooks.Shortcut) nodehooks.Shortcut {
 	return func(ctx context.Context, calls []rpctypes.RPCRequest) []rpctypes.RPCResponse {
-		if calls[0].Method == "block" {
+		if calls[0].Method == "block" || calls[0].Method == "header" {
 			return nil
 		}
 		return honest(ctx, calls)

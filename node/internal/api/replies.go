@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	dbm "github.com/cometbft/cometbft-db"
+	cmtjson "github.com/cometbft/cometbft/libs/json"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -18,20 +19,21 @@ import (
 )
 
 const (
-	blockMethod, resultsMethod = "block", "block_results"
+	blockMethod, resultsMethod, headerMethod = "block", "block_results", "header"
 	// ownResults stands for block_results with "without_txs", which a relayer asks for when a module has sent a packet.
 	ownResults = "block_results without_txs"
 
-	repliesKept = 6
+	repliesKept, headersKept = 6, 32
 )
 
-// sharedReplies encodes a block, or its results, once for all who ask. Everyone who follows a chain asks for the same at the same moment.
+// sharedReplies encodes a block, its header or its results once for all who ask. Everyone who follows a chain asks for the same at the same moment.
 type sharedReplies struct {
 	blocks      comet.Blocks
 	results     dbm.DB
 	vouched     func() int64
-	replies     *lru.Cache[question, func() []byte] // each returns the result, or nil
-	resultsRead atomic.Int64                        // the height last asked for
+	resultsRead atomic.Int64 // the height last asked for
+	// Each of these returns the result, or nil.
+	replies, headers *lru.Cache[question, func() []byte]
 }
 
 type question struct {
@@ -42,7 +44,8 @@ type question struct {
 // ShareReplies answers for the blocks that the node holds, up to the vouched one. states is the state's database, or nil if results are discarded.
 func ShareReplies(blocks comet.Blocks, states dbm.DB, vouched func() int64) rpc.Shortcut {
 	replies, _ := lru.New[question, func() []byte](repliesKept) // fails only for a size of 0
-	return (&sharedReplies{blocks: blocks, results: states, vouched: vouched, replies: replies}).answer
+	headers, _ := lru.New[question, func() []byte](headersKept)
+	return (&sharedReplies{blocks: blocks, results: states, vouched: vouched, replies: replies, headers: headers}).answer
 }
 
 func (s *sharedReplies) holds(height int64) bool {
@@ -53,7 +56,8 @@ func (s *sharedReplies) holds(height int64) bool {
 func (s *sharedReplies) answer(_ context.Context, calls []rpctypes.RPCRequest) []rpctypes.RPCResponse {
 	call := calls[0]
 	var named *int64
-	if len(calls) > 1 || call.Method != blockMethod && (call.Method != resultsMethod || s.results == nil) || !rpc.Params(call, "height", &named) {
+	isServed := call.Method == blockMethod || call.Method == headerMethod || call.Method == resultsMethod && s.results != nil
+	if len(calls) > 1 || !isServed || !rpc.Params(call, "height", &named) {
 		return nil
 	}
 	height := s.blocks.Height()
@@ -67,7 +71,7 @@ func (s *sharedReplies) answer(_ context.Context, calls []rpctypes.RPCRequest) [
 		call.Method = ownResults
 	} else if call.Method == resultsMethod {
 		s.resultsRead.Store(height)
-	} else if s.resultsRead.CompareAndSwap(height-1, -1) { // whoever read the last block's results is about to ask for these
+	} else if call.Method == blockMethod && s.resultsRead.CompareAndSwap(height-1, -1) { // whoever read the last block's results is about to ask for these
 		go serving.As(serving.Request, func() { s.reply(question{resultsMethod, height}) })
 	}
 	if result := s.reply(question{call.Method, height}); result != nil {
@@ -84,17 +88,21 @@ func (s *sharedReplies) reply(q question) []byte {
 		}
 		return nil
 	})
-	if earlier, found, _ := s.replies.PeekOrAdd(q, reply); found {
+	kept := s.replies
+	if q.method == headerMethod {
+		kept = s.headers
+	}
+	if earlier, found, _ := kept.PeekOrAdd(q, reply); found {
 		reply = earlier
 	}
 	if reply() == nil {
-		s.replies.Remove(q)
+		kept.Remove(q)
 	}
 	return reply()
 }
 
 func (s *sharedReplies) encode(q question) ([]byte, error) {
-	if q.method != blockMethod {
+	if q.method == resultsMethod || q.method == ownResults {
 		stored, err := s.results.Get(comet.ResultsKey(q.height))
 		if err != nil {
 			return nil, err
@@ -104,7 +112,11 @@ func (s *sharedReplies) encode(q question) ([]byte, error) {
 		}
 		return results.EncodeStored(q.height, stored)
 	}
-	block, meta := s.blocks.LoadBlock(q.height), s.blocks.LoadBlockMeta(q.height)
+	meta := s.blocks.LoadBlockMeta(q.height)
+	if q.method == headerMethod && meta != nil {
+		return cmtjson.Marshal(&coretypes.ResultHeader{Header: &meta.Header})
+	}
+	block := s.blocks.LoadBlock(q.height)
 	if block == nil || meta == nil {
 		return nil, errors.New("the block has just been pruned")
 	}

@@ -26,7 +26,7 @@ import (
 // someBlocks has every block from its base to the ninth, but for the seventh.
 type someBlocks struct {
 	comet.Blocks
-	base, loaded atomic.Int64
+	base, loaded, metas atomic.Int64
 }
 
 func (b *someBlocks) Base() int64 { return b.base.Load() }
@@ -41,8 +41,9 @@ func (b *someBlocks) LoadBlock(height int64) *cmttypes.Block {
 	return block
 }
 
-func (*someBlocks) LoadBlockMeta(height int64) *cmttypes.BlockMeta {
-	return &cmttypes.BlockMeta{BlockID: cmttypes.BlockID{Hash: []byte{byte(height)}}}
+func (b *someBlocks) LoadBlockMeta(height int64) *cmttypes.BlockMeta {
+	b.metas.Add(1)
+	return &cmttypes.BlockMeta{BlockID: cmttypes.BlockID{Hash: []byte{byte(height)}}, Header: cmttypes.Header{ChainID: "<é>", Height: height}}
 }
 
 func someResults(height int64) *abci.ResponseFinalizeBlock {
@@ -87,7 +88,7 @@ func TestASharedReplyIsTheOneThatEachWouldHaveHad(t *testing.T) {
 		five, "[" + five + "]", "[" + five + "," + five + "]", five[1:], strings.Replace(five, "block", "blocks", 1),
 		strings.Replace(five, "12", `"mine"`, 1), strings.Replace(five, "12", "null", 1),
 	}
-	for _, method := range []string{"block", "block_results"} {
+	for _, method := range []string{"block", "block_results", "header"} {
 		calls = append(calls, "/"+method, "/"+method+"?height=5", "/"+method+"?height=05", "/"+method+"?height=0x5", "/"+method+"?height=5&height=6")
 		for _, height := range []string{`"0"`, `"4"`, `"5"`, `"6"`, `"7"`, `"10"`, "null"} {
 			calls = append(calls, strings.NewReplacer(`"5"`, height, "block", method).Replace(five), "/"+method+"?height="+height)
@@ -111,4 +112,9 @@ func TestASharedReplyIsTheOneThatEachWouldHaveHad(t *testing.T) {
 		ask(shared, "/block?height=8")
 	}
 	require.Equal(t, before+1, blocks.loaded.Load())
+	before = blocks.metas.Load()
+	for range 2 {
+		ask(shared, "/header?height=8")
+	}
+	require.Equal(t, before+1, blocks.metas.Load())
 }

@@ -7,9 +7,11 @@ import (
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 )
 
-func isForBlock(method string) bool { return method == "block" || method == "block_results" }
+func isForBlock(method string) bool {
+	return method == "block" || method == "header" || method == "block_results"
+}
 
-// namesBlock is true of a call for a block, or its results, at a height. The answer never changes.
+// namesBlock is true of a call for a block, its header or its results, at a height. The answer never changes.
 func namesBlock(call rpctypes.RPCRequest) bool {
 	var height *int64
 	return isForBlock(call.Method) && Params(call, "height", &height) && height != nil
@@ -17,7 +19,7 @@ func namesBlock(call rpctypes.RPCRequest) bool {
 
 var plainHeight = regexp.MustCompile(`^height=([1-9]\d*)$`)
 
-// blockCallIn offers shortcuts a plain GET of a block, or of its results. It returns nil for any other request.
+// blockCallIn offers shortcuts a plain GET of one of those. It returns nil for any other request.
 func blockCallIn(r *http.Request, method string) []rpctypes.RPCRequest {
 	if r.Method != http.MethodGet || !isForBlock(method) {
 		return nil
