@@ -19,8 +19,6 @@ import (
 
 // API is put together before it serves, and does not change afterwards.
 type API struct {
-	lastStatus lastStatus
-
 	home *home.Home
 	tip  *tip.Tip
 	env  *rpccore.Environment
@@ -29,13 +27,14 @@ type API struct {
 
 	leaving      atomic.Bool
 	limits       *limits
+	polls        polls
 	extensions   []Extension
 	interceptors map[string][]interceptor // by method, outermost first
 }
 
 // New is for a node that has a state. env reaches CometBFT's parts, with no gate.
 func New(h *home.Home, chain *tip.Tip, env *rpccore.Environment) *API {
-	a := &API{home: h, tip: chain, env: env, limits: newLimits(), interceptors: map[string][]interceptor{}}
+	a := &API{home: h, tip: chain, env: env, limits: newLimits(), polls: newPolls(), interceptors: map[string][]interceptor{}}
 	Intercept(a, ABCIQuery, a.gateABCIQuery)
 	Intercept(a, Simulate, asBytes)
 	a.gateBlocks()

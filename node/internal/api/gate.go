@@ -116,7 +116,7 @@ func (g gatedQuery) Query(ctx context.Context, req *abci.RequestQuery) (res *abc
 	err = g.api.gate(ctx, req.Path, req.Height, func(height int64) (err error) {
 		pinned := *req
 		pinned.Height = height
-		res, err = g.api.lastStatus.answer(&pinned, func() (*abci.ResponseQuery, error) { return g.api.overABCI(ctx, &pinned, g.ask) })
+		res, err = g.api.polls.answer(&pinned, func() (*abci.ResponseQuery, error) { return g.api.overABCI(ctx, &pinned, g.ask) })
 		return err
 	})
 	if err != nil {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"slices"
 	"testing"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -8,7 +9,7 @@ import (
 )
 
 func TestTheModulesStatusIsWorkedOutOnceForAHeight(t *testing.T) {
-	var last lastStatus
+	last := newPolls()
 	isAsked := func(req abci.RequestQuery, code uint32) (asked bool) {
 		res, err := last.answer(&req, func() (*abci.ResponseQuery, error) {
 			asked = true
@@ -27,4 +28,23 @@ func TestTheModulesStatusIsWorkedOutOnceForAHeight(t *testing.T) {
 	require.True(t, isAsked(at(6), 0))
 	require.True(t, isAsked(at(0), 0))
 	require.True(t, isAsked(at(0), 0), "the latest state moves")
+}
+
+func TestRelayersShareOnlyTheAnswerToTheSameQuestion(t *testing.T) {
+	kept, asked := newPolls(), 0
+	questions := []abci.RequestQuery{
+		{Path: channelService + "PacketCommitments", Data: []byte("one"), Height: 5},
+		{Path: channelService + "PacketCommitments", Data: []byte("two"), Height: 5},
+		{Path: channelService + "PacketCommitments", Data: []byte("one"), Height: 6},
+		{Path: channelService + "UnreceivedPackets", Data: []byte("one"), Height: 5},
+	}
+	for _, req := range slices.Repeat(questions, 2) {
+		res, err := kept.answer(&req, func() (*abci.ResponseQuery, error) {
+			asked++
+			return &abci.ResponseQuery{Height: req.Height, Value: []byte(req.String())}, nil
+		})
+		require.NoError(t, err)
+		require.Equal(t, req.String(), string(res.Value))
+	}
+	require.Equal(t, len(questions), asked)
 }
