@@ -11,8 +11,8 @@ import (
 	"example.org/changeover/internal/compat/internal/private"
 )
 
-// framesBytes holds the 64 kB that a connection writes at once, when that is encrypted.
-const framesBytes = 68 << 10
+// A connection writes packetsBytes at once, and on a slow link a vote waits behind them. framesBytes holds those when they are encrypted.
+const packetsBytes, framesBytes = 16 << 10, 17 << 10
 
 // BatchFrames has a peer's connection read and write its encrypted frames many at a time. This release makes a system call, and a
 // packet, for each kilobyte. The peer must not have started. It reports false, and changes nothing, if the peer is not one of CometBFT's own.
@@ -30,7 +30,7 @@ func BatchFrames(peer p2p.Peer) bool {
 	if ok {
 		buffered := bufferedSocket{socket, bufio.NewReaderSize(socket, framesBytes), bufio.NewWriterSize(socket, framesBytes)}
 		*under = buffered
-		(*packets).Reset(flushing{*secret, buffered.out})
+		**packets = *bufio.NewWriterSize(flushing{*secret, buffered.out}, packetsBytes)
 	}
 	return ok
 }
