@@ -16,7 +16,7 @@ var peerMessages = map[string][]string{
 	"node/internal/statesync/swarm/protocol.go":     {"interest", "status"},
 	"proto/changeover/archive/v1/archive.proto":     {"Message", "Request", "Response"},
 	"proto/changeover/catchup/v1/catchup.proto":     {"Ping"},
-	"proto/changeover/consensus/v1/consensus.proto": {"Notice"},
+	"proto/changeover/consensus/v1/consensus.proto": {"Notice", "Compact"},
 	"proto/changeover/lastblock/v1/lastblock.proto": {"Receipt"},
 	"proto/changeover/mempool/v1/mempool.proto":     {"Message"},
 	"proto/changeover/pulse/v1/pulse.proto":         {"Pulse"},

@@ -15,6 +15,7 @@
 | A next validator's extension | Kept the true precommit out | Checked |
 | A pulse's `by_stranger` | Nothing: an unmarked copy clears it | The same |
 | Having the guard's channel | Ended the path by peers' heights | Only chosen peers count |
+| [A compact block](compact-blocks.md)'s frame, ids and transactions, added later | | Only a configured peer's is read, each peer has a try of its own, and the result must have the signed hash |
 
 **What is left,** all of it signed, and bounded by the ten minutes that clocks may differ:
 

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cast"
 
 	_ "example.org/changeover/node/chunkedstore" // so that a fast daemon needs only node.Options.ChunkedStore
+	"example.org/changeover/node/fast/internal/consensus"
 	"example.org/changeover/node/internal/mempool/backends"
 	"example.org/changeover/node/internal/mempool/pool"
 	"example.org/changeover/node/internal/seam"
@@ -29,18 +30,19 @@ func Parts(setup seam.Setup) (seam.Parts, error) {
 		boundIndex(setup, &parts, cast.ToInt64(setup.Settings.Get(server.FlagMinRetainBlocks)))
 	}
 	demand := func() float64 { return 0 }
+	var holdings consensus.Holdings
 	if config.Mempool {
 		parts.ShareWait = config.ShareWait
 		parts.Parallel = &backends.Parallel{
 			BlockBytes: config.BlockBytes,
 			Share: func(app abci.Application, base *baseapp.BaseApp, p *pool.Pool) backends.SharedApp {
-				demand = p.Demand
+				demand, holdings = p.Demand, p.Holdings()
 				return share(app, base, p)
 			},
 		}
 	}
 	if config.Consensus {
-		replaceConsensus(setup, &parts, func() float64 { return demand() })
+		replaceConsensus(setup, &parts, func() float64 { return demand() }, func() consensus.Holdings { return holdings })
 	}
 	if config.Execution {
 		parts.Stopped = func() { abandonProposal(parts.App) }

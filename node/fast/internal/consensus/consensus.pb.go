@@ -32,6 +32,14 @@ type Notice struct {
 	Wanted bool   `protobuf:"varint,5,opt,name=wanted,proto3" json:"wanted,omitempty"`
 	// With wanted: every part of that round's block is asked for, each as soon as the peer has it. Only a listed peer is served.
 	Whole bool `protobuf:"varint,6,opt,name=whole,proto3" json:"whole,omitempty"`
+	// Said once, to a listed peer: the sender has a pool, and takes a block in compact form.
+	TakesCompact bool `protobuf:"varint,7,opt,name=takes_compact,json=takesCompact,proto3" json:"takes_compact,omitempty"`
+	// With whole: the sender could not rebuild the block from its compact form, and asks for the parts.
+	Parts bool `protobuf:"varint,8,opt,name=parts,proto3" json:"parts,omitempty"`
+	// With wanted: the sender lacks these transactions of a compact block. It has a bit for each, from the lowest of the first byte.
+	Missing []byte `protobuf:"bytes,9,opt,name=missing,proto3" json:"missing,omitempty"`
+	// A compact block, or what was missing from one. It is a Compact, compressed by zstd.
+	Compact []byte `protobuf:"bytes,10,opt,name=compact,proto3" json:"compact,omitempty"`
 }
 
 func (m *Notice) Reset()         { *m = Notice{} }
@@ -67,8 +75,52 @@ func (m *Notice) XXX_DiscardUnknown() {
 
 var xxx_messageInfo_Notice proto.InternalMessageInfo
 
+// Compact is a block in which most transactions are named and not sent.
+type Compact struct {
+	// The signed proposal, and the block without its transactions, both in CometBFT's encoding. An answer to a request has only txs.
+	Proposal []byte `protobuf:"bytes,1,opt,name=proposal,proto3" json:"proposal,omitempty"`
+	Frame    []byte `protobuf:"bytes,2,opt,name=frame,proto3" json:"frame,omitempty"`
+	// Six bytes for each transaction: its hash, salted with the block's. Six zeros stand for the next of txs.
+	Ids []byte   `protobuf:"bytes,3,opt,name=ids,proto3" json:"ids,omitempty"`
+	Txs [][]byte `protobuf:"bytes,4,rep,name=txs,proto3" json:"txs,omitempty"`
+}
+
+func (m *Compact) Reset()         { *m = Compact{} }
+func (m *Compact) String() string { return proto.CompactTextString(m) }
+func (*Compact) ProtoMessage()    {}
+func (*Compact) Descriptor() ([]byte, []int) {
+	return fileDescriptor_93fcf786a9ac49a2, []int{1}
+}
+func (m *Compact) XXX_Unmarshal(b []byte) error {
+	return m.Unmarshal(b)
+}
+func (m *Compact) XXX_Marshal(b []byte, deterministic bool) ([]byte, error) {
+	if deterministic {
+		return xxx_messageInfo_Compact.Marshal(b, m, deterministic)
+	} else {
+		b = b[:cap(b)]
+		n, err := m.MarshalToSizedBuffer(b)
+		if err != nil {
+			return nil, err
+		}
+		return b[:n], nil
+	}
+}
+func (m *Compact) XXX_Merge(src proto.Message) {
+	xxx_messageInfo_Compact.Merge(m, src)
+}
+func (m *Compact) XXX_Size() int {
+	return m.Size()
+}
+func (m *Compact) XXX_DiscardUnknown() {
+	xxx_messageInfo_Compact.DiscardUnknown(m)
+}
+
+var xxx_messageInfo_Compact proto.InternalMessageInfo
+
 func init() {
 	proto.RegisterType((*Notice)(nil), "changeover.consensus.v1.Notice")
+	proto.RegisterType((*Compact)(nil), "changeover.consensus.v1.Compact")
 }
 
 func init() {
@@ -76,23 +128,30 @@ func init() {
 }
 
 var fileDescriptor_93fcf786a9ac49a2 = []byte{
-	// 255 bytes of a gzipped FileDescriptorProto
-	0x1f, 0x8b, 0x08, 0x00, 0x00, 0x00, 0x00, 0x00, 0x02, 0xff, 0x4c, 0x90, 0xc1, 0x4a, 0xc3, 0x40,
-	0x14, 0x45, 0xf3, 0x6c, 0x13, 0x24, 0xe8, 0x26, 0x14, 0x1d, 0x5c, 0x0c, 0xc1, 0x8d, 0x59, 0x65,
-	0x28, 0xfd, 0x03, 0x3f, 0x40, 0x30, 0x4b, 0x77, 0x63, 0xf2, 0x9c, 0x09, 0xc4, 0x79, 0x65, 0x66,
-	0x9a, 0xf6, 0x2b, 0xc4, 0xcf, 0xea, 0xb2, 0x4b, 0x97, 0x9a, 0xfc, 0x88, 0x24, 0x29, 0xa4, 0xbb,
-	0x7b, 0xee, 0xbb, 0x5c, 0x78, 0x37, 0x7e, 0x2a, 0xb5, 0x34, 0x0a, 0xa9, 0x45, 0x2b, 0x4a, 0x32,
-	0x0e, 0x8d, 0xdb, 0x39, 0xd1, 0xae, 0x67, 0xc8, 0xb7, 0x96, 0x3c, 0x25, 0xf7, 0x73, 0x30, 0x9f,
-	0x6f, 0xed, 0xfa, 0x61, 0xa5, 0x48, 0xd1, 0x98, 0x11, 0x83, 0x9a, 0xe2, 0x8f, 0x5f, 0x10, 0x47,
-	0x2f, 0xe4, 0xeb, 0x12, 0x93, 0xbb, 0x38, 0xd2, 0x58, 0x2b, 0xed, 0x19, 0xa4, 0x90, 0x2d, 0x8a,
-	0x33, 0x25, 0xab, 0x38, 0xb4, 0xb4, 0x33, 0x15, 0xbb, 0x4a, 0x21, 0x0b, 0x8b, 0x09, 0x06, 0xb7,
-	0x36, 0x15, 0x1e, 0xd8, 0x22, 0x85, 0xec, 0xb6, 0x98, 0x20, 0x49, 0xe2, 0xa5, 0x96, 0x4e, 0xb3,
-	0x65, 0x0a, 0xd9, 0x4d, 0x31, 0xea, 0xa1, 0x77, 0x2f, 0x8d, 0xc7, 0x8a, 0x85, 0x29, 0x64, 0xd7,
-	0xc5, 0x99, 0x86, 0x86, 0xbd, 0xa6, 0x06, 0x59, 0x34, 0xda, 0x13, 0x3c, 0xbf, 0x1e, 0xff, 0x78,
-	0x70, 0xec, 0x38, 0x9c, 0x3a, 0x0e, 0xbf, 0x1d, 0x87, 0xef, 0x9e, 0x07, 0xa7, 0x9e, 0x07, 0x3f,
-	0x3d, 0x0f, 0xde, 0x36, 0x78, 0x90, 0x9f, 0xdb, 0x06, 0x73, 0xb2, 0x4a, 0x5c, 0x4c, 0x62, 0xa8,
-	0x42, 0xf1, 0x21, 0x9d, 0x17, 0xb5, 0xf1, 0x68, 0x8d, 0x6c, 0xe6, 0x61, 0xde, 0xa3, 0xf1, 0xd5,
-	0xcd, 0x7f, 0x00, 0x00, 0x00, 0xff, 0xff, 0x8e, 0xc8, 0xd6, 0xdf, 0x44, 0x01, 0x00, 0x00,
+	// 359 bytes of a gzipped FileDescriptorProto
+	0x1f, 0x8b, 0x08, 0x00, 0x00, 0x00, 0x00, 0x00, 0x02, 0xff, 0x4c, 0x91, 0xb1, 0x6e, 0xea, 0x30,
+	0x14, 0x86, 0xe3, 0x1b, 0x08, 0x5c, 0x2b, 0x48, 0x57, 0x16, 0xba, 0xb5, 0x18, 0xa2, 0x88, 0x0e,
+	0xcd, 0x44, 0x84, 0x78, 0x83, 0x76, 0xaf, 0x54, 0x8f, 0x5d, 0x90, 0x9b, 0x98, 0x24, 0x6a, 0x62,
+	0x47, 0xb6, 0x81, 0x3c, 0x46, 0x1f, 0x8b, 0x91, 0xb1, 0x63, 0x0b, 0xcf, 0x51, 0xa9, 0xb2, 0x0d,
+	0x4d, 0xb7, 0xf3, 0xfd, 0xff, 0x39, 0xff, 0x91, 0xce, 0x81, 0x77, 0x59, 0x49, 0x79, 0xc1, 0xc4,
+	0x8e, 0xc9, 0x34, 0x13, 0x5c, 0x31, 0xae, 0xb6, 0x2a, 0xdd, 0x2d, 0x7b, 0x58, 0xb4, 0x52, 0x68,
+	0x81, 0x6e, 0xfa, 0xc6, 0x45, 0xef, 0xed, 0x96, 0xb3, 0x69, 0x21, 0x0a, 0x61, 0x7b, 0x52, 0x53,
+	0xb9, 0xf6, 0xf9, 0x17, 0x80, 0xc1, 0xa3, 0xd0, 0x55, 0xc6, 0xd0, 0x7f, 0x18, 0x94, 0xac, 0x2a,
+	0x4a, 0x8d, 0x41, 0x0c, 0x12, 0x9f, 0x5c, 0x08, 0x4d, 0xe1, 0x50, 0x8a, 0x2d, 0xcf, 0xf1, 0x9f,
+	0x18, 0x24, 0x43, 0xe2, 0xc0, 0xa8, 0x15, 0xcf, 0x59, 0x87, 0xfd, 0x18, 0x24, 0x13, 0xe2, 0x00,
+	0x21, 0x38, 0x28, 0xa9, 0x2a, 0xf1, 0x20, 0x06, 0x49, 0x48, 0x6c, 0x6d, 0x72, 0xf7, 0x94, 0x6b,
+	0x96, 0xe3, 0x61, 0x0c, 0x92, 0x31, 0xb9, 0x90, 0x49, 0xd8, 0x97, 0xa2, 0x66, 0x38, 0xb0, 0xb2,
+	0x03, 0x74, 0x0b, 0x27, 0x9a, 0xbe, 0x32, 0xb5, 0xce, 0x44, 0xd3, 0xd2, 0x4c, 0xe3, 0x91, 0x75,
+	0x43, 0x2b, 0x3e, 0x38, 0xcd, 0x8c, 0xb6, 0x54, 0x6a, 0x85, 0xc7, 0x6e, 0xd4, 0x02, 0xc2, 0x70,
+	0xd4, 0x54, 0x4a, 0x55, 0xbc, 0xc0, 0x7f, 0xed, 0xfe, 0x2b, 0x1a, 0xe7, 0x1a, 0x07, 0x9d, 0x73,
+	0xc1, 0xf9, 0x1a, 0x8e, 0xae, 0xa1, 0x33, 0x38, 0x6e, 0xa5, 0x68, 0x85, 0xa2, 0xb5, 0xbd, 0x40,
+	0x48, 0x7e, 0xd8, 0x2c, 0xdc, 0x48, 0xda, 0x30, 0x7b, 0x83, 0x90, 0x38, 0x40, 0xff, 0xa0, 0x5f,
+	0xe5, 0xca, 0x5e, 0x20, 0x24, 0xa6, 0x34, 0x8a, 0xee, 0x14, 0x1e, 0xc4, 0xbe, 0x51, 0x74, 0xa7,
+	0xee, 0x9f, 0x0e, 0x9f, 0x91, 0x77, 0x38, 0x45, 0xe0, 0x78, 0x8a, 0xc0, 0xc7, 0x29, 0x02, 0x6f,
+	0xe7, 0xc8, 0x3b, 0x9e, 0x23, 0xef, 0xfd, 0x1c, 0x79, 0xcf, 0x2b, 0xd6, 0xd1, 0xa6, 0xad, 0xd9,
+	0x42, 0xc8, 0x22, 0xfd, 0xf5, 0x62, 0x2e, 0x72, 0x96, 0x6e, 0xa8, 0xd2, 0x69, 0xc5, 0x35, 0x93,
+	0x9c, 0xd6, 0xfd, 0xa3, 0x5f, 0x02, 0xfb, 0xba, 0xd5, 0x77, 0x00, 0x00, 0x00, 0xff, 0xff, 0x41,
+	0xc7, 0xaf, 0xa6, 0x14, 0x02, 0x00, 0x00,
 }
 
 func (m *Notice) Marshal() (dAtA []byte, err error) {
@@ -115,6 +174,40 @@ func (m *Notice) MarshalToSizedBuffer(dAtA []byte) (int, error) {
 	_ = i
 	var l int
 	_ = l
+	if len(m.Compact) > 0 {
+		i -= len(m.Compact)
+		copy(dAtA[i:], m.Compact)
+		i = encodeVarintConsensus(dAtA, i, uint64(len(m.Compact)))
+		i--
+		dAtA[i] = 0x52
+	}
+	if len(m.Missing) > 0 {
+		i -= len(m.Missing)
+		copy(dAtA[i:], m.Missing)
+		i = encodeVarintConsensus(dAtA, i, uint64(len(m.Missing)))
+		i--
+		dAtA[i] = 0x4a
+	}
+	if m.Parts {
+		i--
+		if m.Parts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.TakesCompact {
+		i--
+		if m.TakesCompact {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Whole {
 		i--
 		if m.Whole {
@@ -160,6 +253,59 @@ func (m *Notice) MarshalToSizedBuffer(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *Compact) Marshal() (dAtA []byte, err error) {
+	size := m.Size()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBuffer(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Compact) MarshalTo(dAtA []byte) (int, error) {
+	size := m.Size()
+	return m.MarshalToSizedBuffer(dAtA[:size])
+}
+
+func (m *Compact) MarshalToSizedBuffer(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if len(m.Txs) > 0 {
+		for iNdEx := len(m.Txs) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Txs[iNdEx])
+			copy(dAtA[i:], m.Txs[iNdEx])
+			i = encodeVarintConsensus(dAtA, i, uint64(len(m.Txs[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
+	if len(m.Ids) > 0 {
+		i -= len(m.Ids)
+		copy(dAtA[i:], m.Ids)
+		i = encodeVarintConsensus(dAtA, i, uint64(len(m.Ids)))
+		i--
+		dAtA[i] = 0x1a
+	}
+	if len(m.Frame) > 0 {
+		i -= len(m.Frame)
+		copy(dAtA[i:], m.Frame)
+		i = encodeVarintConsensus(dAtA, i, uint64(len(m.Frame)))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.Proposal) > 0 {
+		i -= len(m.Proposal)
+		copy(dAtA[i:], m.Proposal)
+		i = encodeVarintConsensus(dAtA, i, uint64(len(m.Proposal)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
 func encodeVarintConsensus(dAtA []byte, offset int, v uint64) int {
 	offset -= sovConsensus(v)
 	base := offset
@@ -195,6 +341,47 @@ func (m *Notice) Size() (n int) {
 	}
 	if m.Whole {
 		n += 2
+	}
+	if m.TakesCompact {
+		n += 2
+	}
+	if m.Parts {
+		n += 2
+	}
+	l = len(m.Missing)
+	if l > 0 {
+		n += 1 + l + sovConsensus(uint64(l))
+	}
+	l = len(m.Compact)
+	if l > 0 {
+		n += 1 + l + sovConsensus(uint64(l))
+	}
+	return n
+}
+
+func (m *Compact) Size() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Proposal)
+	if l > 0 {
+		n += 1 + l + sovConsensus(uint64(l))
+	}
+	l = len(m.Frame)
+	if l > 0 {
+		n += 1 + l + sovConsensus(uint64(l))
+	}
+	l = len(m.Ids)
+	if l > 0 {
+		n += 1 + l + sovConsensus(uint64(l))
+	}
+	if len(m.Txs) > 0 {
+		for _, b := range m.Txs {
+			l = len(b)
+			n += 1 + l + sovConsensus(uint64(l))
+		}
 	}
 	return n
 }
@@ -365,6 +552,298 @@ func (m *Notice) Unmarshal(dAtA []byte) error {
 				}
 			}
 			m.Whole = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakesCompact", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowConsensus
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TakesCompact = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Parts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowConsensus
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Parts = bool(v != 0)
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Missing", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowConsensus
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return ErrInvalidLengthConsensus
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return ErrInvalidLengthConsensus
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Missing = append(m.Missing[:0], dAtA[iNdEx:postIndex]...)
+			if m.Missing == nil {
+				m.Missing = []byte{}
+			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Compact", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowConsensus
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return ErrInvalidLengthConsensus
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return ErrInvalidLengthConsensus
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Compact = append(m.Compact[:0], dAtA[iNdEx:postIndex]...)
+			if m.Compact == nil {
+				m.Compact = []byte{}
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := skipConsensus(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return ErrInvalidLengthConsensus
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Compact) Unmarshal(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return ErrIntOverflowConsensus
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Compact: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Compact: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Proposal", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowConsensus
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return ErrInvalidLengthConsensus
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return ErrInvalidLengthConsensus
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Proposal = append(m.Proposal[:0], dAtA[iNdEx:postIndex]...)
+			if m.Proposal == nil {
+				m.Proposal = []byte{}
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Frame", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowConsensus
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return ErrInvalidLengthConsensus
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return ErrInvalidLengthConsensus
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Frame = append(m.Frame[:0], dAtA[iNdEx:postIndex]...)
+			if m.Frame == nil {
+				m.Frame = []byte{}
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ids", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowConsensus
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return ErrInvalidLengthConsensus
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return ErrInvalidLengthConsensus
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Ids = append(m.Ids[:0], dAtA[iNdEx:postIndex]...)
+			if m.Ids == nil {
+				m.Ids = []byte{}
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Txs", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowConsensus
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return ErrInvalidLengthConsensus
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return ErrInvalidLengthConsensus
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Txs = append(m.Txs, make([]byte, postIndex-iNdEx))
+			copy(m.Txs[len(m.Txs)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := skipConsensus(dAtA[iNdEx:])

@@ -15,6 +15,8 @@ import (
 const (
 	// answerTime is how long a peer has to send a part, before the next that offered it is asked too.
 	answerTime = 400 * time.Millisecond
+	// slowWaits is how many times as long it has while parts keep coming from it, or the compact block may. Copies would fill a second slow link.
+	slowWaits = 8
 	// maxAwaited is all the parts of the largest block there can be.
 	maxAwaited = int(cmttypes.MaxBlockPartsCount)
 )
@@ -28,6 +30,9 @@ type fetcher struct {
 	state func() *comet.RoundState // waits while a block is executed
 	// bringer returns the peer that the relay has asked for the block, if there is one.
 	bringer func(*Notice) *peer
+	// These are [relay.expects] and [Reactor.Brings].
+	expects func(*Notice, []*peer) bool
+	brings  func(height int64) bool
 
 	mu      sync.Mutex
 	awaited map[partID][]*peer // the peer that was asked, then the others that offered the part
@@ -40,7 +45,10 @@ type partID struct {
 }
 
 func newFetcher(state func() *comet.RoundState, bringer func(*Notice) *peer) *fetcher {
-	return &fetcher{state: state, bringer: bringer, awaited: map[partID][]*peer{}}
+	return &fetcher{
+		state: state, bringer: bringer, awaited: map[partID][]*peer{},
+		expects: func(*Notice, []*peer) bool { return false }, brings: func(int64) bool { return false },
+	}
 }
 
 func (f *fetcher) offered(notice *Notice, from *peer) {
@@ -54,34 +62,48 @@ func (f *fetcher) offered(notice *Notice, from *peer) {
 	bringer := f.bringer(notice)
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	// A node that is so far behind has ordered the whole block already, by package catchup.
+	ordered := from.listed && from.state().GetHeight() > id.height+2 && !f.brings(id.height)
 	switch line := f.awaited[id]; {
 	case !from.listed || line == nil && len(f.awaited) >= maxAwaited:
 		from.request(id)
 	case line == nil && bringer != nil:
-		f.await(id, []*peer{bringer, from})
+		f.await(id, []*peer{bringer, from}, slowWaits, func(line []*peer) bool { return f.expects(notice, line) || isDelivering(line) })
+	case line == nil && ordered:
+		f.await(id, []*peer{from, from}, slowWaits/2, func([]*peer) bool { return true })
 	case line == nil:
 		from.request(id)
-		f.await(id, []*peer{from})
-	case line[0] == from: // consensus dropped the first copy, which came before it knew of the block
+		f.await(id, []*peer{from}, slowWaits, isDelivering)
+	case line[0] == from && !ordered && !f.expects(notice, line[:1]): // consensus dropped the first copy, which came before it knew of the block
 		from.request(id)
-	case !slices.Contains(line, from):
+	case !slices.Contains(line[1:], from):
 		f.awaited[id] = append(line, from)
 	}
 }
 
-// await turns to the next peer in a line if a part does not come from the first, which has been asked.
-func (f *fetcher) await(id partID, line []*peer) {
+// await turns to the next peer in a line if a part does not come from the first. It waits several times while the part is on its way.
+func (f *fetcher) await(id partID, line []*peer, waits int, isOnItsWay func(line []*peer) bool) {
 	f.awaited[id] = line
 	time.AfterFunc(answerTime, func() {
 		missing := lacks(f.state(), id)
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		rest := slices.DeleteFunc(f.awaited[id][1:], func(p *peer) bool { return !p.IsRunning() })
+		line := f.awaited[id]
+		if missing && waits > 1 && isOnItsWay(line) {
+			f.await(id, line, waits-1, isOnItsWay)
+			return
+		}
+		rest := slices.DeleteFunc(line[1:], func(p *peer) bool { return !p.IsRunning() })
 		if delete(f.awaited, id); missing && len(rest) > 0 {
 			rest[0].request(id)
-			f.await(id, rest)
+			f.await(id, rest, slowWaits, isDelivering)
 		}
 	})
+}
+
+func isDelivering(line []*peer) bool {
+	last := line[0].delivered.Load()
+	return last != nil && time.Since(*last) < answerTime
 }
 
 // lacks reports whether consensus could still use a part. Peers offer parts only of the height that it has told them of.

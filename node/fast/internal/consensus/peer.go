@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/p2p/conn"
 	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmttypes "github.com/cometbft/cometbft/types"
@@ -33,6 +34,12 @@ type peer struct {
 	queue    *inflow.Queue
 	insisted atomic.Int64 // messages that wait for room
 	activity activity
+	// delivered is when a part or a compact block last came from it.
+	delivered atomic.Pointer[time.Time]
+	// takesCompact is a listed peer's word, to a node that has a pool.
+	takesCompact atomic.Bool
+
+	supplying sync.Mutex // is held by the part that is next
 
 	mu      sync.Mutex
 	offered []*consensusproto.BlockPart // and not asked for yet
@@ -80,6 +87,10 @@ func (p *peer) request(id partID) {
 	p.insist(p2p.Envelope{ChannelID: Channel, Message: &Notice{Height: id.height, Index: id.index, Hash: id.hash[:], Wanted: true}})
 }
 
+func (p *peer) requestWhole(height int64, round int32) {
+	p.insist(p2p.Envelope{ChannelID: Channel, Message: &Notice{Height: height, Round: round, Wanted: true, Whole: true}})
+}
+
 // serve sends a part, once for each time that it was offered.
 func (p *peer) serve(wanted *Notice) {
 	p.mu.Lock()
@@ -88,7 +99,7 @@ func (p *peer) serve(wanted *Notice) {
 		return part.Part.Index == wanted.Index && bytes.Equal(part.Part.Proof.LeafHash, wanted.Hash)
 	})
 	if i >= 0 {
-		p.insist(p2p.Envelope{ChannelID: comet.DataChannel, Message: p.offered[i]})
+		p.supply(p.offered[i])
 		p.offered = slices.Delete(p.offered, i, i+1)
 	}
 }
@@ -101,7 +112,7 @@ func (p *peer) serveAll(wanted *Notice) {
 	p.whole = wanted
 	p.offered = slices.DeleteFunc(p.offered, func(part *consensusproto.BlockPart) bool {
 		if covers(wanted, part) {
-			p.insist(p2p.Envelope{ChannelID: comet.DataChannel, Message: part})
+			p.supply(part)
 		}
 		return covers(wanted, part)
 	})
@@ -111,19 +122,49 @@ func covers(whole *Notice, part *consensusproto.BlockPart) bool {
 	return whole != nil && whole.Height == part.Height && whole.Round == part.Round
 }
 
+// supply keeps a part out of a listed peer's queue until the link can take it, and drops it if the peer has had the block by then.
+// Nothing can be taken back from that queue, and on a slow link it holds ten seconds.
+func (p *peer) supply(part *consensusproto.BlockPart) {
+	e := p2p.Envelope{ChannelID: comet.DataChannel, Message: part}
+	if !p.listed || !p.isJammed() {
+		p.insist(e)
+		return
+	}
+	p.later(func() {
+		p.supplying.Lock()
+		defer p.supplying.Unlock()
+		for p.IsRunning() && p.isJammed() {
+			time.Sleep(partPoll)
+		}
+		if p.state().GetHeight() <= part.Height {
+			p.insist(e)
+		}
+	})
+}
+
+func (p *peer) isJammed() bool {
+	return slices.ContainsFunc(p.Status().Channels, func(c conn.ChannelStatus) bool { return c.ID == comet.DataChannel && c.SendQueueSize >= 2 })
+}
+
 // insist sends a message that nobody would send again, without waiting.
 func (p *peer) insist(e p2p.Envelope) {
 	if p.TrySend(e) {
 		return
 	}
+	p.later(func() {
+		for p.IsRunning() && !p.Peer.Send(e) {
+			time.Sleep(answerTime) // Send fails at once on a channel that the peer did not list
+		}
+	})
+}
+
+func (p *peer) later(send func()) {
 	if p.insisted.Add(1) > maxInsisted {
 		p.insisted.Add(-1)
 		return
 	}
 	go func() {
 		defer p.insisted.Add(-1)
-		for p.IsRunning() && !p.Peer.Send(e) {
-			time.Sleep(answerTime) // Send fails at once on a channel that the peer did not list
-		}
+		send()
 	}()
 }

@@ -18,7 +18,9 @@ import (
 
 // ahead is how many heights beyond that of consensus the relay keeps. A node that is so far behind has its next blocks at hand, and catches
 // up as fast as it executes. To fetch each would take as long as a busy chain takes to make one.
-const ahead = 3
+//
+// behind is how many it keeps the blocks of, for such a node. Both are 2 to 3 s of a busy chain, which two lost packets in a row can cost a link.
+const ahead, behind = 8, 6
 
 // relay passes votes and blocks from listed peers on to listed peers as they come, each once its signature or proof is checked.
 //
@@ -31,6 +33,8 @@ type relay struct {
 	peers func() []*peer
 	// saw is told of each vote that has been checked.
 	saw func(*cmttypes.Vote)
+	// holdings is nil if the node has no pool. It then neither takes nor sends compact blocks.
+	holdings Holdings
 	// due holds a token if there may be something to hand to consensus.
 	due chan struct{}
 	// unchecked holds one if votes have been gathered.
@@ -68,13 +72,13 @@ func newRelay(chainID string, peers func() []*peer, saw func(*cmttypes.Vote)) *r
 	}
 }
 
-// enter is told of each round that consensus begins. The height before is kept for its late precommits.
+// enter is told of each round that consensus begins. The height before still takes late precommits.
 func (r *relay) enter(height int64, round int32) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.height = height
 	for old := range r.heights {
-		if old < height-1 {
+		if old < height-behind {
 			delete(r.heights, old)
 		}
 	}
@@ -112,7 +116,7 @@ func (r *relay) learn(chain comet.State) {
 			r.heights[height].certain.Store(true)
 		}
 	}
-	maps.DeleteFunc(r.copies, func(_ string, v *vote) bool { return r.heights[v.Height] != v.at })
+	maps.DeleteFunc(r.copies, func(_ string, v *vote) bool { return r.at(v.Height, 0) != v.at })
 }
 
 func sameSeat(a, b *cmttypes.Validator) bool {
@@ -121,7 +125,7 @@ func sameSeat(a, b *cmttypes.Validator) bool {
 
 // at returns nil unless a round is one of which things are kept.
 func (r *relay) at(height int64, round int32) *heard {
-	if h := r.heights[height]; h != nil && round <= h.round+1 {
+	if h := r.heights[height]; h != nil && height >= r.height-1 && round <= h.round+1 {
 		return h
 	}
 	return nil

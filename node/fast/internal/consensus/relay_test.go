@@ -133,7 +133,7 @@ func TestTheNextBlockPassesThroughWhileThisOneIsExecuted(t *testing.T) {
 	require.Equal(t, []p2p.Envelope{{Message: proposal}, {Message: parts[0]}, {Message: parts[1]}}, r.handOver())
 	require.Empty(t, r.handOver())
 
-	r.enter(7+ahead, 0)
+	r.enter(6+ahead+behind, 0)
 	require.Empty(t, r.heights)
 }
 

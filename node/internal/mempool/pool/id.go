@@ -2,6 +2,7 @@ package pool
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 
 	"github.com/cosmos/gogoproto/proto"
@@ -12,6 +13,9 @@ type ID [sha256.Size]byte
 
 // IDOf names a transaction.
 func IDOf(tx []byte) ID { return sha256.Sum256(tx) }
+
+// prefix stands for an ID where a collision costs only time.
+func (id *ID) prefix() uint64 { return binary.LittleEndian.Uint64(id[:]) }
 
 // Size is that of an ID in a [Message].
 func (id *ID) Size() int { return len(id) }

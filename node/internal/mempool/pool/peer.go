@@ -11,8 +11,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/internal/recent"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/mempool"
+	"example.org/changeover/node/internal/pack"
 )
 
 const (
@@ -25,6 +27,8 @@ const (
 	largestMessage = fastTxBytes + 4*messageBytes
 	// stockTxBytes is CometBFT's default max_tx_bytes. Its mempool hangs up on a peer that sends it more, and does not say its limit.
 	stockTxBytes = 1 << 20
+	// A link counts as narrow for narrowTime after it was full. Messages of over packedBytes are then compressed, and half as many are sent.
+	narrowTime, packedBytes = 2 * time.Minute, 1 << 10
 	// A stranger's messages may list this many items a second, and each counts as messageCost more. The rest are dropped.
 	strangerRate, messageCost = 30_000, 4
 )
@@ -41,6 +45,11 @@ type peer struct {
 	bystander     bool      // by its own word
 	toldBystander bool      // is this node's last word to it
 	briefed       time.Time // when news was last due
+
+	unpacks bool                // by its own word
+	has     *recent.Set[uint64] // for [Holdings]
+
+	wasFull time.Time // only its talker uses this
 
 	tag uint64 // in an [audience]
 	// lacking is set if a push may have missed it, and toAsk if it is to be told that of this node.
@@ -80,7 +89,7 @@ func newPeer(connection p2p.Peer, listed bool, limits Limits) *peer {
 	info, _ := connection.NodeInfo().(p2p.DefaultNodeInfo)
 	p := &peer{
 		Peer: connection, pulls: info.HasChannel(Channel), floods: !info.HasChannel(Channel) && info.HasChannel(cmtmempool.MempoolChannel),
-		listed: listed, tag: tagOf(connection.ID()), answers: answerTime / 4,
+		listed: listed, tag: tagOf(connection.ID()), answers: answerTime / 4, has: recent.New[uint64](latelyHeld),
 		asked: map[ID]time.Time{}, inbox: newInbox(listed), heartbeats: inboxOf(heartbeatInboxBytes), pulse: make(chan struct{}, 1),
 		allowance: rate.NewLimiter(strangerRate, 3*limits.Txs+8*messageItems), // at first it announces all that it holds
 		now:       make(chan struct{}, 1), soon: make(chan struct{}, 1), mail: make(chan struct{}, 1), left: make(chan struct{}),
@@ -145,6 +154,9 @@ func (r *Reactor) talk(p *peer) {
 	if p.floods && !comet.AwaitSynced(p.Peer) {
 		return
 	}
+	if p.listed {
+		r.send(p, &Message{}) // which says that the node unpacks
+	}
 	var due <-chan time.Time
 	var dueAt time.Time
 	tellSoon := func() {
@@ -175,6 +187,9 @@ func (r *Reactor) talk(p *peer) {
 		if message, more := r.compose(p, withNews); message != nil {
 			if r.send(p, message); !more {
 				r.awaitBeat()
+				if p.isNarrow() {
+					r.awaitBeat()
+				}
 			}
 		}
 	}
@@ -187,7 +202,7 @@ func (r *Reactor) awaitBeat() {
 	time.Sleep(beat - time.Duration(time.Now().UnixNano())%beat)
 }
 
-// send gives up on a message that takes too long to go. The peer is then offered all that waits, as a new one is.
+// send waits for as long as the peer is there. What is due meanwhile waits behind it, or leaves with the blocks that run it.
 func (r *Reactor) send(p *peer, message *Message) {
 	message.Txs = slices.DeleteFunc(message.Txs, func(tx []byte) bool {
 		asStock := p.floods || len(tx) > fastTxBytes
@@ -196,13 +211,24 @@ func (r *Reactor) send(p *peer, message *Message) {
 		}
 		return asStock
 	})
-	if p.pulls && !p.Send(p2p.Envelope{ChannelID: Channel, Message: message}) {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		p.news, p.pushes = nil, nil
-		r.offer(p, r.pool.entries())
+	r.mu.Lock()
+	packs := p.unpacks && p.isNarrow()
+	r.mu.Unlock()
+	if message.Unpacks = p.listed; packs && len(message.Txs) > 0 && message.Size() > packedBytes {
+		if packed := pack.Pack(message); packed != nil {
+			message = &Message{Packed: packed}
+		}
+	}
+	e := p2p.Envelope{ChannelID: Channel, Message: message}
+	if !p.pulls || p.TrySend(e) {
+		return
+	}
+	for p.wasFull = time.Now(); !p.Send(e) && p.IsRunning() && !p.hasLeft(); {
+		r.awaitBeat()
 	}
 }
+
+func (p *peer) isNarrow() bool { return time.Since(p.wasFull) < narrowTime }
 
 // compose returns nil if there is nothing to say. more is set if the peer is owed what did not fit.
 func (r *Reactor) compose(p *peer, withNews bool) (_ *Message, more bool) {
@@ -248,6 +274,7 @@ func (r *Reactor) pay(p *peer) *Message {
 	for p.pushes = r.pool.keepWaiting(p.pushes); len(p.pushes) > 0 && size < messageBytes && len(message.Txs) < messageItems; p.pushes = p.pushes[1:] {
 		message.Txs, size = append(message.Txs, p.pushes[0].tx), size+len(p.pushes[0].tx)
 		message.Pushed, message.PushedTo = message.Pushed+1, r.audience
+		r.pool.holdings.note(p, p.pushes[0].id)
 	}
 	size /= 2 // so that what it has asked for, and heartbeats, do not wait behind all of those
 	for _, list := range []*[]ID{&p.owedHeartbeats, &p.owed} {
@@ -258,6 +285,7 @@ func (r *Reactor) pay(p *peer) *Message {
 			} else {
 				message.Txs, size, p.credit = append(message.Txs, e.tx), size+len(e.tx), p.credit-len(e.tx)
 				p.lacking = p.lacking || !e.local && e.told.has(p)
+				r.pool.holdings.note(p, id)
 			}
 		}
 	}

@@ -61,6 +61,7 @@ type Pool struct {
 	seals             *recent.Set[copies.Seal] // of those
 	unordered         copies.Admitted
 	peers             network
+	holdings          *Holdings    // may be nil
 	validators        atomic.Int64 // see SetValidators
 
 	mu      sync.Mutex

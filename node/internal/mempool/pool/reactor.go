@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/pack"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -173,9 +174,16 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 	if flood, ok := e.Message.(*mempoolproto.Txs); ok {
 		message = &Message{Txs: flood.Txs}
 	}
+	if ours && p.listed && message.Packed != nil {
+		packed := message.Packed
+		if message = new(Message); pack.Unpack(packed, message) != nil {
+			return
+		}
+	}
 	if message == nil || !p.isHeard(message) {
 		return
 	}
+	r.pool.holdings.note(p, message.Have...)
 	inboxTxs, told := make([]inboxTx, len(message.Txs)), audienceOf(p, message)
 	for i, tx := range message.Txs {
 		if i == int(message.Pushed) {
@@ -185,6 +193,7 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.pool.holdings.arrived(p, inboxTxs, r.peers)
 	if r.deliver(p, inboxTxs); !ours || p.hasLeft() {
 		return
 	}
@@ -196,7 +205,7 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 		p.hurry()
 		r.countAudience()
 	}
-	p.lacking = p.lacking || message.Lacking
+	p.lacking, p.unpacks = p.lacking || message.Lacking, p.listed && message.Unpacks
 	p.offered = appendUpTo(p.offered, r.pool.limits.Txs, message.Have...)
 	if !r.gossip.Silent {
 		p.owed = appendUpTo(p.owed, r.pool.limits.Txs, message.Want...)
