@@ -23,6 +23,8 @@ const (
 	feedAhead = 8
 	// refetchAfter is how long a block may fail to come, or to be committed, before another peer is asked for it.
 	refetchAfter = 2 * time.Second
+	// listedPatience is how many times as long a listed peer has to send one. On slow links, copies would keep the node behind for good.
+	listedPatience = 4
 )
 
 // A feeder helps a node that is a few blocks behind, and no longer in block sync.
@@ -43,6 +45,17 @@ type order struct {
 	moved    time.Time // when it was sent, answered or fed
 	response *blocksyncproto.BlockResponse
 	fed      bool
+}
+
+// stands reports whether there is no need yet to ask another peer.
+func (o *order) stands(now time.Time) bool {
+	switch {
+	case o.response != nil && !o.fed:
+		return true
+	case o.response == nil && o.listed && o.from.IsRunning():
+		return now.Sub(o.moved) < listedPatience*refetchAfter
+	}
+	return now.Sub(o.moved) < refetchAfter
 }
 
 // Consensus is what a feeder gives blocks to.
@@ -88,7 +101,7 @@ func (r *Reactor) Feed(ctx context.Context, view func() View, nextCommit func() 
 	for {
 		committed := nextCommit()
 		if v := view(); !v.BlockSyncing {
-			r.feeder.order(v, r.suppliers())
+			r.feeder.order(v, r.suppliers(), r.Coming)
 			if next := r.feeder.next(v); next != nil {
 				to.feed(ctx, next)
 			}
@@ -125,14 +138,19 @@ func (r *Reactor) suppliers() (suppliers []supplier) {
 }
 
 func (r *Reactor) supplies(peer p2p.Peer) bool {
+	state := r.stateOf(peer)
+	return state != nil && state.supplies.Load()
+}
+
+func (r *Reactor) stateOf(peer p2p.Peer) *peerState {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.peers[peer] != nil && r.peers[peer].supplies.Load()
+	return r.peers[peer]
 }
 
 // order asks for the blocks that will be needed soon. It asks strangers only if no listed peer follows the chain.
-// One block ahead is no reason to begin, since its commit comes only in the next.
-func (f *feeder) order(v View, suppliers []supplier) {
+// One block ahead is no reason to begin, since its commit comes only in the next. For that, a block that is coming anyway may be ordered too.
+func (f *feeder) order(v View, suppliers []supplier, coming func(height int64) bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	first := v.Height + 1
@@ -148,7 +166,7 @@ func (f *feeder) order(v View, suppliers []supplier) {
 	}
 	for height := first; height <= first+feedAhead; height++ {
 		last := f.orders[height]
-		if last != nil && (v.Now.Sub(last.moved) < refetchAfter || last.response != nil && !last.fed) {
+		if needless := coming(height) && (height == first || coming(height-1)); needless || last != nil && last.stands(v.Now) {
 			continue
 		}
 		if last != nil && last.fed {
@@ -157,7 +175,9 @@ func (f *feeder) order(v View, suppliers []supplier) {
 		holders := slices.DeleteFunc(slices.Clone(suppliers), func(s supplier) bool { return !s.has(height) })
 		if len(holders) > 0 {
 			s := holders[rand.N(len(holders))]
-			s.state.supplies.Store(true)
+			if !s.state.supplies.Swap(true) && s.Listed {
+				packedBlocks.TrySend(s.peer, packedBlocks.New())
+			}
 			f.orders[height] = &order{from: s.peer, listed: s.Listed, moved: v.Now}
 			s.peer.TrySend(p2p.Envelope{ChannelID: comet.BlockSyncChannel, Message: &blocksyncproto.BlockRequest{Height: height}})
 		}

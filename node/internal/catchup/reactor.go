@@ -28,6 +28,8 @@ type Reactor struct {
 	*comet.BlockSyncReactor
 	// OnBlock, if set, sees each block before block sync does.
 	OnBlock func(*cmtproto.Block)
+	// Coming reports whether a height's block is on its way to consensus already, so that the feeder need not order it.
+	Coming func(height int64) bool
 
 	height func() int64
 	states comet.StateStore
@@ -66,6 +68,7 @@ type peerState struct {
 	unanswered int
 	// supplies is set once the feeder has asked it for a block. Block sync has ended by then, and does not begin again.
 	supplies atomic.Bool
+	unpacks  atomic.Bool // see [packedBlocks]
 
 	ping pinging
 	probe
@@ -76,7 +79,7 @@ type peerState struct {
 // listed whether the operator has named a peer. Block sync makes no progress without [Reactor.Run].
 func NewReactor(inner *comet.BlockSyncReactor, height func() int64, states comet.StateStore, listed func(p2p.ID) bool) *Reactor {
 	return &Reactor{
-		BlockSyncReactor: inner, height: height, states: states, listed: listed, began: time.Now(),
+		BlockSyncReactor: inner, height: height, states: states, listed: listed, began: time.Now(), Coming: func(int64) bool { return false },
 		peers: map[p2p.Peer]*peerState{}, answers: answers{}, cameEarly: make(chan struct{}, 1), feeder: feeder{orders: map[int64]*order{}, arrived: make(chan struct{}, 1)},
 	}
 }
@@ -159,6 +162,10 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 			r.takeBlock(e, height)
 		}
 		return
+	case *blocksyncproto.BlockRequest:
+		if state := r.stateOf(e.Src); state != nil && state.unpacks.Load() {
+			e.Src = packing{e.Src}
+		}
 	case *blocksyncproto.NoBlockResponse:
 		if message.Height >= stockPingBase {
 			r.noteStockAnswer(e.Src, message.Height)

@@ -47,6 +47,7 @@ const (
 	greetings         ID = 13
 	bundles           ID = 14
 	Votes             ID = 15
+	PackedBlocks      ID = 16
 )
 
 // A Protocol is one kind of message, of type M.

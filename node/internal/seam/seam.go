@@ -55,6 +55,8 @@ type Consensus interface {
 	Reactor() p2p.Reactor
 	// Handlers take its own protocols.
 	Handlers() []mux.Handler
+	// Brings reports whether a block of a height, which may be a later one, is on its way.
+	Brings(height int64) bool
 	BlockSync() *comet.BlockSyncReactor
 	// Run lasts from CometBFT's start until ctx ends.
 	Run(ctx context.Context)
