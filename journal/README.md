@@ -415,6 +415,7 @@ The bugs that are open are in [the README](../README.md#known-issues), each with
 - [A gentler gateway, and more lanes](a-gentler-gateway.md)
 - [Why rounds end](why-rounds-end.md)
 - [Two cores, again](two-cores-again.md)
+- [Compact blocks, and the rest of what CUBIC needs](compact-blocks.md)
 
 ## Bugs
 
