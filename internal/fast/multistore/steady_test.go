@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"runtime/pprof"
 	"slices"
 	"syscall"
@@ -44,7 +45,7 @@ var (
 const (
 	heapBytes    = 4000 << 20 // what the rest of a node leaves of its memory limit
 	interval     = 100
-	warmUpBlocks = 3*interval - 1
+	warmUpBlocks = 4*interval - 1
 )
 
 // BenchmarkSteadyState is the store's part in a busy node, minutes after its start. An operation is a block.
@@ -84,6 +85,7 @@ func benchmarkSteadyState(b *testing.B, draw func() uint64) {
 	}
 	each((after.cpu - before.cpu - t.drawing).Microseconds(), "cpu-µs")
 	each(t.checkpointing.Microseconds(), "checkpoint-cpu-µs")
+	each((after.collecting - before.collecting).Microseconds(), "gc-cpu-µs")
 	each(t.reading.Microseconds(), "read-µs")
 	each(t.writing.Microseconds(), "write-µs")
 	each(t.committing.Microseconds(), "commit-µs")
@@ -97,6 +99,7 @@ func benchmarkSteadyState(b *testing.B, draw func() uint64) {
 	b.ReportMetric(slices.Max(t.blocks).Seconds()*1000, "slowest-block-ms")
 	b.ReportMetric(t.slowestCommit.Seconds()*1000, "slowest-commit-ms")
 	b.ReportMetric(float64(t.live>>20), "live-MB")
+	b.ReportMetric(float64(t.unsaved>>20), "unsaved-MB")
 	b.ReportMetric(float64(stats.FileBytes>>20), "file-MB")
 	if *follow {
 		pprof.Do(b.Context(), pprof.Labels("phase", "follow"), func(context.Context) { l.follow(b) })
@@ -108,7 +111,7 @@ type tally struct {
 	reading, writing, committing, proving time.Duration
 	slowestCommit                         time.Duration
 	blocks                                []time.Duration
-	live                                  int64
+	live, unsaved                         int64
 }
 
 func (l *ledger) runBlock(b *testing.B, draw func() uint64, t *tally, awaitCheckpoint bool) {
@@ -143,9 +146,8 @@ func (l *ledger) runBlock(b *testing.B, draw func() uint64, t *tally, awaitCheck
 		require.NoError(b, err)
 		took(&t.proving)
 	}
-	// The store would soon begin one out of turn.
-	const muchUnsaved = 800 << 20
-	if awaitCheckpoint && (l.LatestVersion()%interval == 0 || l.DB().Stats().UnsavedBytes > muchUnsaved) {
+	if stats := l.DB().Stats(); awaitCheckpoint && stats.Saving {
+		t.unsaved = max(t.unsaved, stats.UnsavedBytes)
 		before := measure()
 		require.NoError(b, l.DB().Checkpoint())
 		t.checkpointing += measure().cpu - before.cpu
@@ -346,7 +348,7 @@ func account(i, sequence uint64) []byte {
 
 type usage struct {
 	runtime.MemStats
-	cpu time.Duration
+	cpu, collecting time.Duration
 }
 
 func measure() (u usage) {
@@ -354,5 +356,8 @@ func measure() (u usage) {
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &spent)
 	runtime.ReadMemStats(&u.MemStats)
 	u.cpu = time.Duration(spent.Utime.Nano() + spent.Stime.Nano())
+	collector := []metrics.Sample{{Name: "/cpu/classes/gc/total:cpu-seconds"}}
+	metrics.Read(collector)
+	u.collecting = time.Duration(collector[0].Value.Float64() * float64(time.Second))
 	return u
 }

@@ -274,6 +274,7 @@ type Stats struct {
 	UnsavedBytes int64 // memory held by changes that no checkpoint has yet
 	HistoryBytes int64 // memory held by recent versions
 	Checkpoints  int
+	Saving       bool // a checkpoint is under way
 }
 
 // Stats measures the store.
@@ -283,5 +284,6 @@ func (db *DB) Stats() (s Stats) {
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	s.UnsavedBytes, s.HistoryBytes, s.Checkpoints = db.checkpointer.unsaved(), db.history.bytes, len(db.checkpoints)
+	s.Saving = db.checkpointer.running
 	return s
 }
