@@ -9,7 +9,6 @@ const heavyChangesetBytes = 128 << 10
 // wantsCheckpointInHaste is the rule for such a store. Seconds later it would write the same chunks again, so it goes
 // on until memory is nearly full, or a restart would have much to replay. db.mu is held.
 func (db *DB) wantsCheckpointInHaste(version int64) bool {
-	const mostIntervals = 4
 	c, last := &db.checkpointer, db.checkpoints[len(db.checkpoints)-1].version
 	return !c.running && (c.unsaved() > db.options.unsavedBytes()*3/4 || version-last >= mostIntervals*db.options.CheckpointInterval)
 }

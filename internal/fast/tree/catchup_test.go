@@ -17,11 +17,6 @@ func TestHeavyChangesetsAreSavedSeldomAndThenSettled(t *testing.T) {
 	require.NoError(t, im.Finish())
 	db := openInMemory(t, dir, Options{CheckpointInterval: 1})
 	first := db.Latest().Version
-	finishCheckpoints := func() {
-		db.mu.Lock()
-		defer db.mu.Unlock()
-		db.awaitCheckpointer()
-	}
 	apply := func(blocks int) {
 		for range blocks {
 			m := commitBlock(t, source, uint64(source.Latest().Version), keys, 5000)
@@ -29,21 +24,21 @@ func TestHeavyChangesetsAreSavedSeldomAndThenSettled(t *testing.T) {
 			require.Greater(t, len(changeset), heavyChangesetBytes)
 			require.NoError(t, db.Apply(changeset, m.AppHash()))
 		}
-		finishCheckpoints()
+		finishCheckpoints(db)
 	}
 
 	apply(4)
 	require.Equal(t, []int64{first, first + 4}, db.CheckpointVersions())
 	apply(1)
 	db.Settle()
-	finishCheckpoints()
+	finishCheckpoints(db)
 	require.Len(t, db.CheckpointVersions(), 2, "little is unsaved")
 	db.options.MemoryBytes = 4 * db.checkpointer.unsaved()
 	dir.mu.Lock() // the disk is stuck, and the node goes on
 	db.Settle()
 	require.Equal(t, runtime.GOMAXPROCS(0), db.checkpointWorkers())
 	dir.mu.Unlock()
-	finishCheckpoints()
+	finishCheckpoints(db)
 	require.Equal(t, []int64{first, first + 4, first + 5}, db.CheckpointVersions())
 	require.NoError(t, holds(db, source.Latest()))
 

@@ -3,7 +3,6 @@ package tree
 import (
 	"runtime"
 	"slices"
-	"sync/atomic"
 	"time"
 )
 
@@ -14,14 +13,12 @@ type checkpointer struct {
 	running bool
 	awaited int  // by so many callers
 	hasty   bool // the store is catching up with a busy chain
+	extra   bool // the last request was out of turn
 
 	// Running totals of memoryCost.grown: now, as of the last request, and as of the last checkpoint.
 	grown, grownAtRequest, grownAtSave int64
 	// carried is the part of the checkpoint under way that later versions have built on, and that it therefore cannot free.
 	carried int64
-
-	// indexBytes is how much index the last checkpoint wrote, which the next will write again however soon it comes.
-	indexBytes int64
 
 	swept   bool
 	sweepAt int64 // once so many bytes have been written
@@ -29,35 +26,6 @@ type checkpointer struct {
 }
 
 func (c *checkpointer) unsaved() int64 { return c.grown - c.grownAtSave }
-
-// wantsCheckpoint is asked after each version. db.mu is held.
-func (db *DB) wantsCheckpoint(d draft) bool {
-	if d.heavy {
-		return db.wantsCheckpointInHaste(d.version)
-	}
-	skips := d.applied && db.checkpointer.running
-	return d.version%db.options.CheckpointInterval == 0 && !skips || db.wantsExtraCheckpoint(d.version, d.cost.grown)
-}
-
-// wantsExtraCheckpoint asks for one out of turn at half the limit, so that it can finish before commits have to wait.
-// Not so if, at the last version's rate of growth, there is time yet, or the next in turn comes soon enough: it would write
-// most of the same chunks again. db.mu is held.
-func (db *DB) wantsExtraCheckpoint(version, rate int64) bool {
-	const lookAhead = 20
-	c, limit, interval := &db.checkpointer, db.worthKeepingBytes(), db.options.CheckpointInterval
-	waiting := c.unsaved()
-	if c.running {
-		waiting = c.grown - c.grownAtRequest
-	}
-	return c.due == nil && waiting > limit/2 && waiting+rate*min(lookAhead, interval-version%interval) > limit*7/8
-}
-
-// worthKeepingBytes is how much change is cheaper to keep than to save. It is millions of small objects, and each collection of garbage
-// visits them all. Against that stands the index, which each checkpoint writes. See journal/profiled-again.md. db.mu is held.
-func (db *DB) worthKeepingBytes() int64 {
-	const least, perIndexByte = 512 << 20, 24
-	return min(db.options.unsavedBytes(), max(least+db.options.lent(), perIndexByte*db.checkpointer.indexBytes))
-}
 
 // fitCache is called when what is unsaved has changed. db.mu is held.
 func (db *DB) fitCache() { db.chunks.cache.setLimit(db.options.cacheBytes(db.checkpointer.unsaved())) }
@@ -96,7 +64,7 @@ func (db *DB) requestCheckpoint() {
 	if c.busyWith(latest.version) || db.checkpoints[len(db.checkpoints)-1].version == latest.version {
 		return
 	}
-	c.due, c.grownAtRequest = latest, c.grown
+	c.due, c.grownAtRequest, c.extra = latest, c.grown, latest.version%db.options.CheckpointInterval != 0
 	if !c.running {
 		c.running = true
 		go db.runCheckpointer()
@@ -196,7 +164,7 @@ func (db *DB) checkpointWorkers() int {
 func (db *DB) restCheckpointer(began time.Time) {
 	db.mu.Lock()
 	c := &db.checkpointer
-	atLeisure := c.awaited == 0 && !c.hasty && c.due == nil && c.unsaved() < min(db.options.unsavedBytes()*7/8, db.worthKeepingBytes()*5/4)
+	atLeisure := c.awaited == 0 && !c.hasty && c.due == nil && c.unsaved() < db.options.unsavedBytes()*7/8
 	db.mu.Unlock()
 	if atLeisure {
 		const longestRest = 100 * time.Millisecond // a slow disk has left the cores idle already
@@ -212,13 +180,9 @@ func (db *DB) checkpointAndPrune(view *View) error {
 	}
 	s := saver{chunks: db.chunks, workers: db.checkpointWorkers, begin: db.beginCheckpointWork, rest: db.restCheckpointer, stop: db.closing}
 	s.release, s.stale = func(a *amendment) { db.release(a, view.version) }, slices.Max(db.CheckpointVersions())
-	s.indexBytes = new(atomic.Int64)
 	if err := db.saveCheckpoint(view, s); err != nil {
 		return err
 	}
-	db.mu.Lock()
-	db.checkpointer.indexBytes = s.indexBytes.Load()
-	db.mu.Unlock()
 	if !db.committed.Load() { // A command that only reads may not have been told how much the node keeps.
 		return nil
 	}

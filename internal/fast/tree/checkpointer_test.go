@@ -19,17 +19,61 @@ func TestAnExtraCheckpointIsMadeOnlyIfTheNextWouldComeTooLate(t *testing.T) {
 	}
 }
 
-func TestChangesAreSavedSoonerWhereTheIndexIsSmall(t *testing.T) {
+func TestTheBusierAChainIsTheFewerIntervalsACheckpointCovers(t *testing.T) {
 	t.Parallel()
-	db := &DB{options: Options{}.withDefaults(), checkpoints: []*checkpoint{{version: 200}}}
-	db.checkpointer.grown = 460 << 20
-	for indexMB, wanted := range map[int64]bool{11: true, 90: false} { // of 2 and 20 million accounts
-		db.checkpointer.indexBytes = indexMB << 20
-		require.Equal(t, wanted, db.wantsExtraCheckpoint(230, 8<<20), indexMB)
+	for loggedMB, want := range map[int64]int64{0: 1, 15: 1, 16: 4, 64: 4, 65: 2, 128: 2, 129: 1, 5000: 1} {
+		require.Equal(t, want, stride(loggedMB<<20), loggedMB)
 	}
+}
 
-	db = builtStore(t, 128*maxTips)
-	overwriteEvery(t, db, 61)
+// commitBusily makes one interval of two versions, and waits for any checkpoint.
+func commitBusily(t *testing.T, db *DB) Manifest {
+	for {
+		require.NoError(t, db.Tree("a").Set(numberedKey(0), make([]byte, busyLogBytes/2)))
+		if m := must(db.Commit()); m.Version%2 == 0 {
+			finishCheckpoints(db)
+			return m
+		}
+	}
+}
+
+func finishCheckpoints(db *DB) {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	db.awaitCheckpointer()
+}
+
+func TestABusyStorePassesOverTheSameCheckpointsAfterARestart(t *testing.T) {
+	t.Parallel()
+	path, options := t.TempDir(), Options{CheckpointInterval: 2}
+	db := must(Open(path, options))
+	t.Cleanup(func() { require.NoError(t, db.Close()) })
+	require.NoError(t, db.SetInitialVersion(8))
+	require.NoError(t, db.AddTree("a").Build(4*maxTips, numberedLeaves))
+	must(db.Commit())
+	commitBusily(t, db)
+	last := commitBusily(t, db)
+	require.NoError(t, db.Close())
+
+	db = must(Open(path, options))
+	require.NoError(t, holds(db, last))
+	commitBusily(t, db)
+	commitBusily(t, db)
+	require.Equal(t, []int64{8, 16}, db.CheckpointVersions())
+}
+
+func TestABusyStorePassesNoneOverThatJoinersOrItsMemoryNeed(t *testing.T) {
+	t.Parallel()
+	db := noisyStore(t, newMemoryFolder(), 4*maxTips, Options{CheckpointInterval: 2})
+	must(db.Commit())
+	finishCheckpoints(db)
+	require.NoError(t, db.Tree("a").Set(numberedKey(0), make([]byte, busyLogBytes/2)))
+	must(db.Commit())
 	require.NoError(t, db.Checkpoint())
-	require.Greater(t, db.checkpointer.indexBytes, int64(128*len(Hash{})))
+	commitBusily(t, db)
+	require.Equal(t, []int64{1, 2, 3, 4}, db.CheckpointVersions(), "a regular one follows an extra one")
+
+	db.checkpointer.grown += db.options.unsavedBytes() * 9 / 16
+	commitBusily(t, db)
+	require.Equal(t, []int64{1, 2, 3, 4, 6}, db.CheckpointVersions())
 }

@@ -15,8 +15,8 @@ type Options struct {
 	// MemoryBytes bounds the cache, the changes since the last checkpoint and the recent versions together. The changes of
 	// a single version come on top. The default is 1.5 GiB; a small state uses little of it.
 	MemoryBytes int64
-	// CheckpointInterval puts checkpoints at its multiples, so that nodes have the same ones to serve. A restart replays up
-	// to this many versions. The default is 100.
+	// CheckpointInterval puts checkpoints at its multiples, so that nodes have the same ones to serve. A busy chain passes
+	// over up to three in four, so a restart replays up to four times this many versions. The default is 100.
 	CheckpointInterval int64
 	// KeepRecent is how many versions before the latest stay readable. Zero keeps all.
 	KeepRecent int64

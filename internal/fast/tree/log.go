@@ -202,6 +202,17 @@ func (l *changeLog) segmentOf(version int64) (_ *segment, offsets []int64) {
 	return l.segments[after-1], l.segments[after-1].offsets
 }
 
+// segmentBytes is the length of the file that has a version.
+func (l *changeLog) segmentBytes(version int64) int64 {
+	s, _ := l.segmentOf(version)
+	if s == nil {
+		return 0
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return s.bytes
+}
+
 // recordOffsets follows the headers for as long as they are sound.
 func recordOffsets(f file) ([]int64, error) {
 	size, err := f.Size()

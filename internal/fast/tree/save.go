@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,8 +23,6 @@ type saver struct {
 	release func(*amendment)
 	// stop, when closed, makes the saver give up.
 	stop <-chan struct{}
-	// indexBytes, if set, counts those that are written.
-	indexBytes *atomic.Int64
 	// stale is the version of the checkpoint before. The cache is given the paths that have been written since.
 	stale int64
 }
@@ -58,9 +55,7 @@ func (s saver) save(t subtree) (chunkRoot, error) {
 	if root.height > span {
 		e := indexEncoders.Get().(*indexEncoder)
 		defer e.release()
-		if chunk, err = s.encodeIndex(e, t); s.indexBytes != nil {
-			s.indexBytes.Add(int64(len(chunk)))
-		}
+		chunk, err = s.encodeIndex(e, t)
 	} else {
 		e := dataEncoders.Get().(*dataEncoder)
 		defer dataEncoders.Put(e)

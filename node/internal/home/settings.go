@@ -34,7 +34,7 @@ mempool = "pool"
 # as on a stock node. If this is empty it is "block".
 broadcast-waits-for = ""
 
-# What the chunked store may use for its caches and recent heights, and the blocks between its checkpoints.
+# What the chunked store may use for its caches and recent heights, and the blocks between its checkpoints, of which a busy chain skips up to three in four.
 # Each checkpoint within pruning-keep-recent takes disk, about as much as the busy part of the state.
 store-memory-mb = 1536
 checkpoint-interval = 100

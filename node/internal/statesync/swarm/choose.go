@@ -13,7 +13,7 @@ import (
 // and where they differ, with the newer. But first come those that several peers have whole,
 // and before that, those of peers that have not let the node down.
 //
-// Every node saves one at each multiple of an interval, and others whenever its own memory fills. A node that began one of those
+// Every node saves one at the same multiples of an interval, and others whenever its own memory fills. A node that began one of those
 // would fetch it all from a single peer, so it takes one only for want of the former. The interval is zero if there is none.
 func choose(peers []peer, mine, above, interval int64) int64 {
 	type candidate struct {
@@ -56,7 +56,7 @@ func choose(peers []peer, mine, above, interval int64) int64 {
 	}).height
 }
 
-// isRegular reports whether every node saves a checkpoint at a height, as it does of the genesis.
+// isRegular reports whether a checkpoint is at a height that every node may save, as the genesis is.
 func isRegular(height, interval int64) bool {
 	return interval > 0 && (height%interval == 0 || height == 1)
 }
