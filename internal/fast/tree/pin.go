@@ -1,10 +1,7 @@
 package tree
 
 import (
-	"context"
-	"errors"
 	"fmt"
-	"os"
 	"sync/atomic"
 )
 
@@ -119,42 +116,4 @@ func (p *Pin) Bytes() (int64, error) {
 		return 0, err
 	}
 	return c.bytes, nil
-}
-
-// Scrub reads and hashes all that a restart would need: the last checkpoint and the log after it. It calls rest between its steps.
-func (db *DB) Scrub(ctx context.Context, rest func()) error {
-	db.mu.Lock()
-	if len(db.checkpoints) == 0 {
-		db.mu.Unlock()
-		return nil
-	}
-	p, latest := db.hold(db.checkpoints[len(db.checkpoints)-1]), db.history.latest().version
-	db.mu.Unlock()
-	defer p.Release()
-
-	if _, err := readCheckpoint(db.dir, p.base.version); errors.Is(err, os.ErrNotExist) {
-		return db.report(damaged("%w", err))
-	} else if err != nil {
-		return db.report(err)
-	}
-	for version := p.base.version + 1; version <= latest; version++ {
-		if _, err := db.Changeset(version); err != nil {
-			return err
-		}
-		rest()
-	}
-	const stepBytes = 512 << 10 // a few milliseconds, for which a block may have to wait
-	w, read := new(workspace), int64(0)
-	return db.report(p.base.eachChunk(db.chunks, 1, func(chunk chunkRoot) error {
-		if read += chunk.bytes(); read > stepBytes {
-			rest()
-			read = 0
-		}
-		page, err := db.chunks.decodeIn(w, chunk.location)
-		if err != nil {
-			return err
-		}
-		page.address = &chunk.address
-		return errors.Join(page.verifyAll(), ctx.Err())
-	}))
 }

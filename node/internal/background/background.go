@@ -30,10 +30,11 @@ type share struct {
 	count  int
 	turns  *fair.Turns
 	blocks atomic.Int64 // how many pieces of work that a block waits for are under way
+	used   func() time.Duration
 }
 
 func newShare(count int) *share {
-	return &share{count: count, turns: fair.NewTurns(max(1, count-1), longestTurn)}
+	return &share{count: count, turns: fair.NewTurns(max(1, count-1), longestTurn), used: processCPU}
 }
 
 // MakeWay comes before work that a block waits for, and done after it.

@@ -18,6 +18,7 @@ import (
 func onCores(t *testing.T, count int, test func(*testing.T)) {
 	defer func(process *share) { cores = process }(cores)
 	cores = newShare(count)
+	cores.used = func() time.Duration { return 0 }
 	synctest.Test(t, test)
 }
 
@@ -86,21 +87,33 @@ func TestWorkThatHasNoTurnWaitsForNone(t *testing.T) {
 	})
 }
 
+// choreShare is of one core, over a minute.
+func choreShare(t *testing.T) float64 {
+	began, worked := time.Now(), time.Duration(0)
+	Chore(t.Context(), func(rest func()) {
+		for ; time.Since(began) < time.Minute; worked += slice {
+			time.Sleep(slice)
+			rest()
+		}
+	})
+	return float64(worked) / float64(time.Since(began))
+}
+
 func TestAChoreStandsAsideForBlocksButNotForEver(t *testing.T) {
 	onCores(t, 2, func(t *testing.T) {
-		share := func() float64 {
-			began, worked := time.Now(), time.Duration(0)
-			Chore(t.Context(), func(rest func()) {
-				for ; time.Since(began) < time.Minute; worked += slice {
-					time.Sleep(slice)
-					rest()
-				}
-			})
-			return float64(worked) / float64(time.Since(began))
-		}
-		require.InDelta(t, 1.0/6, share(), 0.01)
+		require.InDelta(t, 1.0/6, choreShare(t), 0.01)
 		defer MakeWay()()
-		require.InDelta(t, 1.0/21, share(), 0.01)
+		require.InDelta(t, 1.0/21, choreShare(t), 0.01)
 		time.Sleep(longestTurn)
+	})
+}
+
+func TestAChoreStandsAsideWhileTheProcessIsBusyBetweenBlocks(t *testing.T) {
+	onCores(t, 2, func(t *testing.T) {
+		began := time.Now()
+		cores.used = func() time.Duration { return time.Since(began) }
+		require.InDelta(t, 1.0/21, choreShare(t), 0.01)
+		cores.used = func() time.Duration { return time.Since(began) / 2 }
+		require.InDelta(t, 1.0/6, choreShare(t), 0.01)
 	})
 }
