@@ -308,7 +308,7 @@ func (l *ledger) pay(sender, recipient uint64) {
 		l.accesses = append(l.accesses, access{l.ibc, packetKey(l.count), noise(l.count, 32)})
 	}
 	key, value := record(l.count, sender, recipient)
-	l.accesses = append(l.accesses, access{l.records, key, value})
+	l.accesses = append(l.accesses, access{l.records, key, value[:120]}) // a payment's is shorter than the old ones
 }
 
 func packetKey(number uint64) []byte {

@@ -21,7 +21,7 @@ func TestAnExtraCheckpointIsMadeOnlyIfTheNextWouldComeTooLate(t *testing.T) {
 
 func TestTheBusierAChainIsTheFewerIntervalsACheckpointCovers(t *testing.T) {
 	t.Parallel()
-	for loggedMB, want := range map[int64]int64{0: 1, 15: 1, 16: 4, 64: 4, 65: 2, 128: 2, 129: 1, 5000: 1} {
+	for loggedMB, want := range map[int64]int64{0: 1, 3: 1, 4: 4, 32: 4, 33: 2, 64: 2, 65: 1, 5000: 1} {
 		require.Equal(t, want, stride(loggedMB<<20), loggedMB)
 	}
 }

@@ -5,10 +5,10 @@ package tree
 const (
 	// mostIntervals is how many a restart may have to replay.
 	mostIntervals = 4
-	// A chain is busy if it logs so much in one interval. Below that, checkpoints take too little time to matter.
-	busyLogBytes = 16 << 20
+	// A chain is busy if it logs so much in one interval, as 10,000 payments do. Below that, checkpoints take too little time to matter.
+	busyLogBytes = 4 << 20
 	// strideLogBytes is how much may be logged in the intervals that one checkpoint covers.
-	strideLogBytes = 256 << 20
+	strideLogBytes = 128 << 20
 )
 
 // wantsCheckpoint is asked after each version. db.mu is held.
