@@ -23,7 +23,7 @@ func (e *editor) write(root *node, edits []Edit, made func(edit Edit, changed bo
 		sorted := edits[:ascending(edits)]
 		updated := make([]bool, len(sorted))
 		if root != nil && len(sorted) > 1 {
-			if root, err = e.update(root, sorted, updated); err != nil {
+			if root, err = e.update(root, sorted, updated, false); err != nil {
 				return nil, err
 			}
 		}
@@ -53,7 +53,7 @@ func ascending(edits []Edit) int {
 }
 
 // update makes and marks the edits that give a new value to a key under n. For the others, it only readies their pages.
-func (e *editor) update(n *node, edits []Edit, updated []bool) (*node, error) {
+func (e *editor) update(n *node, edits []Edit, updated []bool, warmed bool) (*node, error) {
 	switch {
 	case len(edits) == 0:
 		return n, nil
@@ -74,16 +74,20 @@ func (e *editor) update(n *node, edits []Edit, updated []bool) (*node, error) {
 		}
 		return next, err
 	}
+	if !warmed && len(edits) <= editsPerWarming {
+		warm(n, edits)
+		warmed = true
+	}
 	left, right, err := e.children(n)
 	if err != nil {
 		return nil, err
 	}
 	height, size := above(left, right) // now, so that the two waits for memory overlap
-	cut := sort.Search(len(edits), func(i int) bool { return !n.hasOnLeft(edits[i].Key, prefixOf(edits[i].Key)) })
+	cut := n.cut(edits)
 	if min(cut, len(edits)-cut) >= editsPerFork {
 		left, right, err = e.updateBoth(left, right, edits, updated, cut)
-	} else if left, err = e.update(left, edits[:cut], updated[:cut]); err == nil {
-		right, err = e.update(right, edits[cut:], updated[cut:])
+	} else if left, err = e.update(left, edits[:cut], updated[:cut], warmed); err == nil {
+		right, err = e.update(right, edits[cut:], updated[cut:], warmed)
 	}
 	if err != nil || !slices.Contains(updated, true) {
 		return n, err
@@ -96,12 +100,17 @@ func (e *editor) update(n *node, edits []Edit, updated []bool) (*node, error) {
 	return n, nil
 }
 
+// cut counts the edits, which ascend, that belong on the left of an inner node.
+func (n *node) cut(edits []Edit) int {
+	return sort.Search(len(edits), func(i int) bool { return !n.hasOnLeft(edits[i].Key, prefixOf(edits[i].Key)) })
+}
+
 func (e *editor) updateBoth(left, right *node, edits []Edit, updated []bool, cut int) (_, _ *node, err error) {
 	var forked sync.WaitGroup
 	var failure error
 	other := editor{chunks: e.chunks, version: e.version, run: e.run}
-	forked.Go(func() { e.run(func() { left, failure = other.update(left, edits[:cut], updated[:cut]) }) })
-	right, err = e.update(right, edits[cut:], updated[cut:])
+	forked.Go(func() { e.run(func() { left, failure = other.update(left, edits[:cut], updated[:cut], false) }) })
+	right, err = e.update(right, edits[cut:], updated[cut:], false)
 	forked.Wait()
 	e.cost.add(other.cost)
 	return left, right, cmp.Or(failure, err)
