@@ -164,6 +164,12 @@ func (c *cache) remove(l label) {
 	s.drop(l.key())
 }
 
+func (c *cache) removeForms(at *address, forms ...form) {
+	for _, f := range forms {
+		c.remove(at.as(f))
+	}
+}
+
 // keepOnly drops dead chunks, which would otherwise fill the cache of even the smallest chain.
 func (c *cache) keepOnly(alive func(extent) bool) {
 	for e := range c.all {

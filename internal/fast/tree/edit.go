@@ -196,6 +196,9 @@ func (e *editor) expand(n *node, at *place) error {
 	}
 	if at.amendment != nil {
 		e.cost.grown += p.memoryBytes()
+		e.chunks.cache.removeForms(&at.amendment.of.address, asBase, asExcerpt, asPage)
+	} else if at.slot == 0 && at.chunk != nil && !p.isIndex() {
+		e.chunks.cache.removeForms(at.chunk, asBase, asExcerpt) // only its page is read from now on
 	}
 
 	e.chunks.relinking.Lock()

@@ -132,7 +132,6 @@ func (ps *patches) add(a *amendment, root *chunkRoot) error {
 	groupHashes := p.appendGroupHashes(nil)
 	next = appendChecksum(new(slotSet).appendTo(appendField(groups.appendTo(leaves.appendTo(next[:0])), groupHashes)))
 	ps.chunks.cache.remove(a.of.as(asBase))
-	ps.chunks.cache.add(entry{label: root.as(asBase), bytes: p.asBase()})
 	ps.announce(savedAmendment{a.of, root, newExcerpt(nil, next), p.version(0)}) // paths that were kept would be in every later patch
 	return nil
 }

@@ -191,3 +191,31 @@ func TestKeysAndValuesOfEveryLengthAreKeptWhole(t *testing.T) {
 	}
 	tw.commit()
 }
+
+func TestAChunkWithANewKeyIsInTheCacheOnceBeforeAndAfterItsCheckpoint(t *testing.T) {
+	t.Parallel()
+	const chunks = 32
+	db := builtStore(t, chunks*maxTips)
+	forms := func() map[form]int {
+		counts := map[form]int{}
+		for e := range db.chunks.cache.all {
+			if e.page == nil || !e.page.isIndex() {
+				counts[e.form]++
+			}
+		}
+		return counts
+	}
+	overwriteEvery(t, db, 2*maxTips)
+	for i := range int64(chunks) {
+		require.NoError(t, db.Tree("a").Set(append(numberedKey(i*maxTips+9), 'x'), []byte("new")))
+	}
+	must(db.Commit())
+	require.Equal(t, map[form]int{asPage: chunks / 2}, forms(), "the others' pages count as unsaved")
+
+	require.NoError(t, db.Checkpoint())
+	misses := db.Stats().CacheMisses
+	for i := range int64(chunks * maxTips) {
+		require.NotNil(t, must(db.Tree("a").Get(numberedKey(i))))
+	}
+	require.Equal(t, misses, db.Stats().CacheMisses)
+}

@@ -18,8 +18,8 @@ type saver struct {
 	begin func()
 	// rest, if set, is called after each few milliseconds of work, with when they began.
 	rest func(began time.Time)
-	// release, if set, is given each amendment that is let go. The new index is then put in the
-	// cache at once, with its hashes, so that the next block finds it ready.
+	// release, if set, is given each amendment that is let go. The new index, and each new chunk of
+	// small leaves, is then put in the cache at once, so that the next blocks find them ready.
 	release func(*amendment)
 	// stop, when closed, makes the saver give up.
 	stop <-chan struct{}
@@ -85,8 +85,12 @@ func (s saver) verify(at address, chunk []byte) error {
 	if p.address = &at; p.verifyAll() != nil {
 		return fmt.Errorf("chunk %X: %w", at.hash, errChangedInMemory)
 	}
-	if p.isIndex() && s.release != nil {
+	switch {
+	case s.release == nil:
+	case p.isIndex():
 		s.chunks.cache.add(entry{label: at.as(asPage), page: p})
+	case len(p.keys.data)+len(p.values.data) < smallLeafBytes*len(p.keys.ends):
+		s.chunks.cache.add(entry{label: at.as(asBase), bytes: p.asBase()})
 	}
 	return nil
 }
