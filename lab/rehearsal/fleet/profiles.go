@@ -9,6 +9,7 @@ import (
 	"os"
 	"runtime/pprof"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,6 +25,7 @@ const profileSeconds = 20
 const Conductor = "conductor"
 
 // TakeProfiles keeps one CPU profile after another of the chosen processes, each named by when in the load it began.
+// After each it keeps one of the heap.
 func (f *Fleet) TakeProfiles(ctx context.Context, profiled []string) error {
 	began := time.Now()
 	var group errgroup.Group
@@ -37,6 +39,8 @@ func (f *Fleet) TakeProfiles(ctx context.Context, profiled []string) error {
 				if profile, err := fetchProfile(ctx, node); err != nil {
 					wait.Sleep(ctx, time.Second) // it has not started, or a fault holds it
 				} else if err := os.WriteFile(f.Path(site.ProfilesFolder, name), profile, 0o600); err != nil {
+					return err
+				} else if err := keepHeap(ctx, node, f.Path(site.ProfilesFolder, strings.TrimSuffix(name, "pprof")+"heap")); err != nil {
 					return err
 				}
 			}
@@ -56,8 +60,22 @@ func fetchProfile(ctx context.Context, node *layout.Process) ([]byte, error) {
 		pprof.StopCPUProfile()
 		return profile.Bytes(), err
 	}
-	url := fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%d", node.Profiler, profileSeconds)
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	return fetch(ctx, node, fmt.Sprint("profile?seconds=", profileSeconds))
+}
+
+// keepHeap fails only if it cannot write.
+func keepHeap(ctx context.Context, node *layout.Process, path string) error {
+	if node.Name == Conductor {
+		return nil
+	}
+	if heap, err := fetch(ctx, node, "heap"); err == nil {
+		return os.WriteFile(path, heap, 0o600)
+	}
+	return nil
+}
+
+func fetch(ctx context.Context, node *layout.Process, query string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node.Profiler+"/debug/pprof/"+query, nil)
 	if err != nil {
 		return nil, err
 	}
