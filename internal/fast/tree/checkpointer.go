@@ -164,7 +164,7 @@ func (db *DB) checkpointWorkers() int {
 func (db *DB) restCheckpointer(began time.Time) {
 	db.mu.Lock()
 	c := &db.checkpointer
-	atLeisure := c.awaited == 0 && !c.hasty && c.due == nil && c.unsaved() < db.options.unsavedBytes()*7/8
+	atLeisure := c.awaited == 0 && !c.hasty && c.due == nil && c.unsaved() < min(db.options.unsavedBytes()*7/8, db.options.worthKeepingBytes()*5/4)
 	db.mu.Unlock()
 	if atLeisure {
 		const longestRest = 100 * time.Millisecond // a slow disk has left the cores idle already

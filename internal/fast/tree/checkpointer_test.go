@@ -19,6 +19,21 @@ func TestAnExtraCheckpointIsMadeOnlyIfTheNextWouldComeTooLate(t *testing.T) {
 	}
 }
 
+func TestMemoryThatIsAskedBackBringsACheckpointAndHoldsUpNoCommit(t *testing.T) {
+	t.Parallel()
+	var lent int64
+	db := &DB{options: Options{Lent: func() int64 { return lent }}.withDefaults()}
+	db.checkpointer.grown = 460 << 20
+	limit, cache := db.options.unsavedBytes(), db.options.cacheBytes(460<<20)
+	require.False(t, db.wantsExtraCheckpoint(230, 8<<20))
+
+	lent = -db.options.MemoryBytes / 2
+	require.True(t, db.wantsExtraCheckpoint(230, 8<<20))
+	require.Equal(t, limit, db.options.unsavedBytes())
+	require.Less(t, db.options.cacheBytes(460<<20), cache/4)
+	require.Equal(t, db.options.MemoryBytes/8, db.options.cacheBytes(limit), "it keeps room for the index")
+}
+
 func TestTheBusierAChainIsTheFewerIntervalsACheckpointCovers(t *testing.T) {
 	t.Parallel()
 	for loggedMB, want := range map[int64]int64{0: 1, 3: 1, 4: 4, 32: 4, 33: 2, 64: 2, 65: 1, 5000: 1} {

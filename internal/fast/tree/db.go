@@ -23,6 +23,7 @@ type Options struct {
 	// KeepChangesets is how long they stay for peers after the store has no more use for them, within keptLogBytes.
 	KeepChangesets time.Duration
 	// Lent, if set, says how much the cache and the changes may have just now on top of MemoryBytes.
+	// If it is negative, the cache shrinks and checkpoints come sooner, but commits wait no sooner.
 	Lent func() int64
 	// OnDamage is told of any damage that is found, in the background too. It must not wait for the store.
 	OnDamage func(error)
@@ -41,12 +42,15 @@ func (o Options) lent() int64 {
 	return o.Lent()
 }
 
-func (o Options) unsavedBytes() int64 { return (o.MemoryBytes + o.lent()) * 3 / 4 }
+func (o Options) unsavedBytes() int64 { return (o.MemoryBytes + max(0, o.lent())) * 3 / 4 }
 func (o Options) historyBytes() int64 { return o.MemoryBytes / 8 }
+
+// worthKeepingBytes is how much change checkpoints aim to stay within.
+func (o Options) worthKeepingBytes() int64 { return (o.MemoryBytes + o.lent()) * 3 / 4 }
 
 // cacheBytes gives way to unsaved changes.
 func (o Options) cacheBytes(unsaved int64) int64 {
-	return o.lent() + min(o.MemoryBytes*5/8, o.MemoryBytes-o.historyBytes()-min(unsaved, o.unsavedBytes()))
+	return max(o.MemoryBytes/8, o.lent()+min(o.MemoryBytes*5/8, o.MemoryBytes-o.historyBytes()-min(unsaved, o.unsavedBytes())))
 }
 
 // report passes an error on, and tells OnDamage if it is damage.

@@ -36,7 +36,7 @@ func (db *DB) wantsRegularCheckpoint(version int64) bool {
 	if version%interval != 0 {
 		return false
 	}
-	return version/interval%stride(db.log.segmentBytes(version)) == 0 || c.extra || c.unsaved() > db.options.unsavedBytes()/2
+	return version/interval%stride(db.log.segmentBytes(version)) == 0 || c.extra || c.unsaved() > db.options.worthKeepingBytes()/2
 }
 
 // wantsExtraCheckpoint asks for one out of turn at half the limit, so that it can finish before commits have to wait.
@@ -44,7 +44,7 @@ func (db *DB) wantsRegularCheckpoint(version int64) bool {
 // most of the same chunks again. db.mu is held.
 func (db *DB) wantsExtraCheckpoint(version, rate int64) bool {
 	const lookAhead = 20
-	c, limit, interval := &db.checkpointer, db.options.unsavedBytes(), db.options.CheckpointInterval
+	c, limit, interval := &db.checkpointer, db.options.worthKeepingBytes(), db.options.CheckpointInterval
 	waiting := c.unsaved()
 	if c.running {
 		waiting = c.grown - c.grownAtRequest

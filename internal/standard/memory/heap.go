@@ -6,6 +6,7 @@ import (
 )
 
 // ForCaches is how many bytes the process's caches may have beyond their settings, since the machine can spare them for now.
+// It is negative while the collector needs their room more.
 var ForCaches atomic.Int64
 
 // HugeHeap is the address of a heap that grows in huge pages, or 0.

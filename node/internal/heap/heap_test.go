@@ -68,3 +68,34 @@ func TestOnlyALargeStateOnARoomyMachineHasALargerCache(t *testing.T) {
 	require.Zero(t, bounds.forCaches(bounds.allowed(6*gb, 20*gb), store, 2*gb))
 	require.Zero(t, bounds.forCaches(bounds.allowed(6*gb, 8*gb), store, 20*gb))
 }
+
+func TestACollectorThatIsShortOfRoomGetsAllButTheMachinesSlack(t *testing.T) {
+	const mb, least, held = 1 << 20, 4850 << 20, 5000 << 20
+	for name, c := range map[string]struct{ machine, asked, live, available, want int64 }{
+		"room enough":                  {8000 * mb, math.MaxInt64, 2400 * mb, 2000 * mb, 5000 * mb},
+		"a growing heap":               {8000 * mb, math.MaxInt64, 2700 * mb, 2000 * mb, 5400 * mb},
+		"a backlog":                    {8000 * mb, math.MaxInt64, 4000 * mb, 2000 * mb, 5720 * mb},
+		"a cap of 8 GB":                {8000 * mb, math.MaxInt64, 4000 * mb, 3000 * mb, 6720 * mb},
+		"a cap at the manual's figure": {5240 * mb, math.MaxInt64, 4000 * mb, 240 * mb, least},
+		"busy neighbours":              {8000 * mb, math.MaxInt64, 4000 * mb, 900 * mb, least},
+		"an unknown machine":           {0, math.MaxInt64, 4000 * mb, 0, least},
+		"GOMEMLIMIT":                   {8000 * mb, 5100 * mb, 4000 * mb, 3000 * mb, 5100 * mb},
+	} {
+		bounds := newLimits(least, c.machine, c.asked)
+		require.Equal(t, c.want, max(bounds.due(c.live, bounds.allowed(held, c.available)), bounds.inNeed(c.live, held, c.available)), name)
+	}
+}
+
+func TestTheStoreGivesRoomBackOnlyWhileTheCollectorLacksIt(t *testing.T) {
+	const limit, store = 6000, 1536
+	settle := func(debt, rest int64) int64 {
+		for range 20 {
+			debt = owed(debt, rest+store-debt, limit, store)
+		}
+		return debt
+	}
+	require.Zero(t, settle(0, 2000))
+	require.InDelta(t, 336, settle(0, 2800), 2)
+	require.EqualValues(t, store/2, settle(0, 4000))
+	require.Zero(t, settle(store/2, 2000))
+}

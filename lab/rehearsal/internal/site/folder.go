@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// ProfilesFolder holds the CPU profiles.
+	// ProfilesFolder holds the profiles of CPU and heap.
 	ProfilesFolder = "profiles"
 	// TailsExtension is that of the file in which a host keeps the ends of its logs.
 	TailsExtension = ".tails"
