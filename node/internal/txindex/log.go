@@ -61,6 +61,8 @@ type Log struct {
 	packed  []byte
 
 	amending sync.Mutex
+	// prunedBelow is how far this process has deleted pages. To pass over deleted ones, LevelDB reads all that it has yet to compact.
+	prunedBelow int64
 
 	mu       sync.Mutex
 	contents contents

@@ -253,5 +253,11 @@ func (x *Log) prune(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(x.deleteRuns(ctx, due), deleteRange(ctx, x.db, keyAt(kept+1), keyAt(first), func(key []byte) bool { return key[kindAt] != runKind }))
+	err = x.deleteRuns(ctx, due)
+	if from := max(kept+1, x.prunedBelow); err == nil && from < first {
+		if err = deleteRange(ctx, x.db, keyAt(from), keyAt(first), func(key []byte) bool { return key[kindAt] != runKind }); err == nil {
+			x.prunedBelow = first
+		}
+	}
+	return err
 }
