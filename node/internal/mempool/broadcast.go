@@ -190,7 +190,7 @@ func (b *broadcast) await(ctx context.Context) (*Answer, error) {
 		}
 		if !b.isSeated() {
 			return nil, errNoSeat
-		} else if !b.awaitNews(ctx, round) {
+		} else if !b.awaitNews(ctx, round) && b.Blocks.ranAt(b.key) == 0 {
 			return nil, errNoBlock
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// waiting are the broadcasts whose transactions the backend holds. Each round looks at them all, and wakes only those that it has news for.
+// waiting are the broadcasts whose transactions the backend holds, or a block that is yet to be vouched for. Each round looks at them all, and wakes only those that it has news for.
 type waiting struct {
 	mu      sync.Mutex
 	round   uint64
@@ -47,10 +47,10 @@ func (f *Front) endRound() {
 
 	left, vouched, soon := all[:0], f.Tip.Vouched(), time.Now().Add(longestRound)
 	for _, one := range all {
-		if height := f.Blocks.ranAt(one.key); height > 0 || !one.onlyWaits(one.ctx, soon) {
-			one.wake(0 < height && height <= vouched)
-		} else {
+		if height := f.Blocks.ranAt(one.key); (height > vouched || height == 0 && f.Backend.Holds(one.key)) && one.mayWait(one.ctx, soon) {
 			left = append(left, one)
+		} else {
+			one.wake(0 < height && height <= vouched)
 		}
 	}
 	clear(all[len(left):])
@@ -59,9 +59,9 @@ func (f *Front) endRound() {
 	w.waiters = append(left, w.waiters...)
 }
 
-// onlyWaits is true of a transaction that no block has run, if nothing need be done for it before some time.
-func (b *broadcast) onlyWaits(ctx context.Context, until time.Time) bool {
-	return b.Backend.Holds(b.key) && ctx.Err() == nil && b.isSeated() && until.Sub(b.Since) < b.patience()
+// mayWait is true unless the client must be answered before some time, whatever becomes of its transaction.
+func (b *broadcast) mayWait(ctx context.Context, until time.Time) bool {
+	return ctx.Err() == nil && b.isSeated() && until.Sub(b.Since) < b.patience()
 }
 
 // awaitNews returns false if ctx ends first.
@@ -81,7 +81,7 @@ func (b *broadcast) awaitNews(ctx context.Context, round uint64) bool {
 // postpone reports whether a broadcast needs no goroutine until it is woken, as is so of nearly all.
 func (b *broadcast) postpone(ctx context.Context, wake func(ran bool)) bool {
 	round, waitsForBlock := b.waiting.current(), (b.Mode == Sync || b.Mode == Async) && !b.AnswersAtCheck && !isRelay(b.Tx)
-	if b.refusal != nil || !waitsForBlock || !b.onlyWaits(ctx, time.Now().Add(longestRound)) || b.Blocks.ranAt(b.key) > 0 {
+	if b.refusal != nil || !waitsForBlock || !b.Backend.Holds(b.key) || !b.mayWait(ctx, time.Now().Add(longestRound)) || b.Blocks.ranAt(b.key) > 0 {
 		return false
 	}
 	b.hasWaited = true
