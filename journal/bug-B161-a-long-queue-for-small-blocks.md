@@ -1,11 +1,13 @@
-# B161. Admitted payments wait over a minute on a chain of small blocks (open)
+# B161. Admitted payments waited over a minute on a chain of small blocks
 
 **Found by** an internal review of 0.4.0, on real nodes.
 
-**How it shows.** On a chain of small blocks, an overloaded node admits so much that transactions wait over a minute. Batches from single accounts make it admit five times its aim. With room for 12.5 payments a second and 25 offered, the queue stayed near 1,000, which is 80 s of blocks.
+**How it showed.** With room for 12.5 payments a second and 25 offered, the queue stayed near 1,000, which is 80 s of blocks. On another chain, batches from single accounts waited 12.5 s in the median, where single calls waited 2.6.
 
-**Cause.** The door counts transactions, and always lets 1,000 wait, whatever blocks hold.
+**Cause.** The door counted transactions, and always let 1,000 wait, whatever blocks held. It took its rate from the wait of each request's first transaction, which a block takes ahead of the queue.
 
-**Not fixed,** and nothing was tried yet. Measure the queue in shares of a block, against what blocks have committed.
+**Fix.** It [measures the queue against what blocks commit](the-queue-in-blocks.md), and against the chain's limits on bytes and gas. On the first chain, whose blocks take 4 s, the median is now 8 s and the longest 11.4. The batches wait 2.3 s, and 2.5 at most after the first ten seconds. The host withheld 7% and 2%.
 
-**Test.** `TestWhatIsAdmittedToAChainOfSmallBlocksWaitsUnderAMinute` is marked as expected to fail.
+**Cost.** A chain of small blocks refuses a burst that it used to queue.
+
+**Tests.** `TestWhatIsAdmittedToAChainOfSmallBlocksWaitsUnderAMinute` was marked as expected to fail. `TestOnlyTheOldestProbeShowsWhatBlocksPassOver` and `TestAWaitForAPredecessorIsNotTimed` cover the batches.

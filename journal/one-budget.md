@@ -16,7 +16,7 @@
 | The median of five blocks, and 1 MB until one is timed | Neither a pause nor a third of the proposers moves it | The fastest of three, as before: one cheap block lifts the limit |
 | 0.7 s, the pause, or three times the quickest small block | A chain whose every block takes 2 s would otherwise shrink to the floor | Fitting a line to sizes and times: full blocks are all of one size, so the slope is noise |
 | A height with a lost round halves the share, and any other adds half | A third of the heights give 0.5 x 1.5 x 1.5, which is growth | Carrying over a height's whole cut: two bad proposers in a row, in every six, would then hold it down |
-| The share goes up to 2, and counts up to 1 | One lost round leaves a backlog, which is the worst time to halve | Up to 1: at Larkspur's fifth of second rounds, that would have cost throughput at every peak |
+| The share goes up to 4, and counts up to 1 | One lost round leaves a backlog, which is the worst time to halve | Up to 1: at Larkspur's fifth of second rounds, that would have cost throughput at every peak. Up to 2: in [the model](the-queue-in-blocks.md), two late proposers in a row halved blocks in a peak, and 4,900 payments were refused. |
 | A round is lost if its proposal was large, or if none came though its proposer voted | An absent proposer says nothing of size | |
 
 **The review proposed to go by stored commits alone,** and to stop listening to consensus. That cannot shrink a proposal within a height, and the application is not told the round. [A burst on narrow links](bug-V74-a-burst-stalls-narrow-links.md) would stall again, since no height ends. So the budget still hears each step, and reads the stored commits only as the node starts.

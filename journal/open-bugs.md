@@ -19,7 +19,6 @@ Nothing was tried yet for these.
 | B178 | At 250 ms a block, the swap came 1.7 s after the arming. | `Progress.expectedHandoff` turns the 3 s into a count of blocks. |
 | B186 | With 34 bridges that nobody kept, `export --trusted-height` on a state-synced node says that a header is pruned, though the module has both that it needs. Couriers still cross. | The search tries only the first 32 landmarks above the client. |
 | B187 | With 30 bridges to send, a courier showed `unreachable` for 35 s. | A header that was sent is not checked again until the backlog is empty. |
-| K4-24 | One client's late first payments had 16 of another's 60 refused, on an idle node. 0.3.0 had fixed it. | The door counts payments that wait for a predecessor as a queue. |
 
 ## Described elsewhere
 

@@ -11,6 +11,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/node/internal/fair"
+	"example.org/changeover/node/internal/mempool/door"
 )
 
 // LongestWait bounds an offer's wait to get in, whether for room, for a predecessor or behind a queue of checks.
@@ -23,9 +24,9 @@ type Backend interface {
 	// Admit returns nil if the transaction now waits here, whether or not it did before. After an error it has been neither
 	// kept nor shown to a peer. Any number may call at once, so this is where they take turns. It never waits for room.
 	Admit(ctx context.Context, offer Offer) error
-	// Backlog says how many payments wait here or have yet to be taken in from peers, and for how many more of clients' there is room.
+	// Backlog measures the payments that wait here or have yet to be taken in from peers, and says for how many more of clients' there is room.
 	// It must be cheap.
-	Backlog() (waiting, room int)
+	Backlog() (waiting door.Queue, room int)
 	// Holds reports whether a transaction waits here. It must be cheap.
 	Holds(key cmttypes.TxKey) bool
 }

@@ -9,6 +9,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/recent"
+	"example.org/changeover/node/internal/mempool/door"
 	"example.org/changeover/node/internal/txindex"
 )
 
@@ -18,7 +19,7 @@ const runsKept = 150_000
 // Blocks is the application as CometBFT calls it. It notes which transactions each block has run.
 type Blocks struct {
 	abci.Application
-	txs atomic.Int64 // how many all blocks have had
+	size atomic.Int64 // of all blocks, by [door.Size]
 
 	mu      sync.Mutex
 	heights *recent.Map[cmttypes.TxKey, int64]
@@ -40,15 +41,15 @@ func WatchBlocks(app abci.Application) *Blocks {
 
 // FinalizeBlock implements abci.Application.
 func (b *Blocks) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
-	keys := make([]cmttypes.TxKey, len(req.Txs))
+	keys, bytes := make([]cmttypes.TxKey, len(req.Txs)), 0
 	for i, tx := range req.Txs { // first, since another thread may be executing them still
-		keys[i] = cmttypes.Tx(tx).Key()
+		keys[i], bytes = cmttypes.Tx(tx).Key(), bytes+len(tx)
 	}
 	res, err := b.Application.FinalizeBlock(ctx, req)
 	if err != nil || len(res.TxResults) != len(keys) {
 		return res, err
 	}
-	b.txs.Add(int64(len(keys)))
+	b.size.Add(int64(door.Size(len(keys), bytes)))
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for i, result := range res.TxResults {

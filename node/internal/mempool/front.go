@@ -94,7 +94,7 @@ type Front struct {
 func New(config Config) (*Front, error) {
 	f := &Front{Config: config, searches: fair.NewTurns(searchesAtOnce, time.Hour), calls: fair.NewPool(callsBytes), waits: fair.NewPool(waitsBytes)}
 	f.roomLine, f.strained = turns.NewLine(1), fair.Strained
-	f.door = door.New(func() int {
+	f.door = door.New(func() door.Queue {
 		waiting, _ := f.Backend.Backlog()
 		return waiting
 	}, config.Fast)

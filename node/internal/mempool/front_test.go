@@ -15,6 +15,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/node/internal/mempool/door"
 	"example.org/changeover/node/internal/tip"
 )
 
@@ -32,7 +33,7 @@ func (b *choosy) Admit(_ context.Context, offer Offer) error {
 	return err
 }
 
-func (*choosy) Backlog() (waiting, room int) { return 0, 1 }
+func (*choosy) Backlog() (waiting door.Queue, room int) { return door.Queue{}, 1 }
 
 func (b *choosy) Holds(key cmttypes.TxKey) bool {
 	_, held := b.held.Load(key)

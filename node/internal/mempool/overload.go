@@ -40,8 +40,8 @@ type passage struct {
 
 // next is called after each transaction.
 func (p *passage) next() {
+	p.ticket.Filed(p.txs[0])
 	p.txs = p.txs[1:]
-	p.ticket.Filed()
 }
 
 // untilTooLate ends a request's wait for a backend's checks, which have no bound of their own, in time for its answer.
@@ -56,10 +56,8 @@ func (b *broadcast) offer(ctx context.Context) error {
 	if !isProtocol && b.knock(ctx) != nil {
 		return b.passage.refusal
 	}
-	var cameEarly *bool
-	if b.passage.ticket.Timed {
-		cameEarly = new(bool)
-		offer.StepAside = before(offer.StepAside, func() { *cameEarly = true })
+	if ticket := &b.passage.ticket; ticket.Probes { // a wait for a predecessor is its sender's doing
+		offer.StepAside = before(offer.StepAside, func() { ticket.Probes = false })
 	}
 	err := errOthersWait
 	if isProtocol || b.roomLine.Len() == 0 {
@@ -71,8 +69,8 @@ func (b *broadcast) offer(ctx context.Context) error {
 	if err != nil && !errors.Is(err, ErrFull) {
 		fair.NoteJunk(b.From)
 	}
-	if err == nil && cameEarly != nil && !*cameEarly && !isProtocol {
-		b.passage.ticket.Time(b.key)
+	if err == nil && !isProtocol && b.passage.ticket.Probes && len(b.passage.txs) == 1 {
+		b.passage.ticket.Probe(b.key)
 	} else if errors.Is(err, context.DeadlineExceeded) {
 		return errNoTurn
 	}
@@ -159,10 +157,10 @@ func before(then, first func()) func() {
 
 // watchBlocks tells the door of each, until ctx ends.
 func (f *Front) watchBlocks(ctx context.Context) {
-	for told, txs := f.Tip.Last().Height, f.Blocks.txs.Load(); f.Tip.Await(ctx, told+1) == nil; {
-		earlier := txs
-		told, txs = f.Tip.Last().Height, f.Blocks.txs.Load()
-		f.door.Committed(int(txs-earlier), func(key cmttypes.TxKey) door.Fate {
+	for told, size := f.Tip.Last().Height, f.Blocks.size.Load(); f.Tip.Await(ctx, told+1) == nil; {
+		earlier := size
+		told, size = f.Tip.Last().Height, f.Blocks.size.Load()
+		f.door.Committed(int(size-earlier), func(key cmttypes.TxKey) door.Fate {
 			held := f.Backend.Holds(key) // first, since a block takes it from the backend after it has run it
 			switch height := f.Blocks.ranAt(key); {
 			case height > 0 && height <= told:

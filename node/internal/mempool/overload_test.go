@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/larkspur/larkspurtest"
-	"example.org/changeover/internal/testing/knownbug"
 	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/mempool/door"
 )
@@ -31,7 +30,9 @@ type sized struct {
 	taken []string
 }
 
-func (s *sized) Backlog() (waiting, room int) { return int(s.waiting.Load()), int(s.room.Load()) }
+func (s *sized) Backlog() (waiting door.Queue, room int) {
+	return door.Queue{Size: int(s.waiting.Load())}, int(s.room.Load())
+}
 
 func (s *sized) Admit(ctx context.Context, offer Offer) error {
 	if len(offer.Tx) == 0 {
@@ -135,7 +136,7 @@ func (p parking) Admit(ctx context.Context, offer Offer) error {
 func TestAWaitForAPredecessorIsNotTimed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, s := frontOfSized(t, 0, 100)
-		f.offerAll(t.Context(), "in turn")
+		f.offerAll(t.Context(), "first", "in turn")
 		time.Sleep(time.Second)
 		f.Backend = parking{s}
 		f.offerAll(t.Context(), "early")
@@ -144,7 +145,7 @@ func TestAWaitForAPredecessorIsNotTimed(t *testing.T) {
 			timed = append(timed, key)
 			return door.Ran
 		}, time.Now())
-		require.Equal(t, []cmttypes.TxKey{cmttypes.Tx("in turn").Key()}, timed)
+		require.Equal(t, []cmttypes.TxKey{cmttypes.Tx("in turn").Key()}, timed, "nor is any but a request's last")
 	})
 }
 
@@ -251,8 +252,5 @@ func refusedBesideGaps(t *testing.T, gap time.Duration) (refused int) {
 
 func TestOneClientsGapsHaveNoOtherClientRefusedByAnIdleNode(t *testing.T) {
 	require.Zero(t, refusedBesideGaps(t, 0))
-	if knownbug.Open(t, "K4-24", "the other client is refused") {
-		return
-	}
 	require.Zero(t, refusedBesideGaps(t, 7*time.Second), "the other client is refused")
 }

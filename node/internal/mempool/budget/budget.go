@@ -23,8 +23,8 @@ const (
 	blocksKept = 5
 
 	// A height that has lost a round halves the share, and any other adds half. So it grows if a third of the heights do.
-	// It begins at mostShare, so that one lost round alone cuts nothing.
-	mostShare, leastShare = 2, 1.0 / 64
+	// It begins at mostShare, so that two such heights alone cut nothing.
+	mostShare, leastShare = 4, 1.0 / 64
 	// recalled is over as many heights as the share takes to get from one end to the other.
 	recalled = 16
 )
@@ -64,7 +64,7 @@ func (b *Budget) Bytes(most int) int {
 		runTime = max(runTime, overheads*slices.Min(b.small))
 	}
 	if b.lost > 0 { // links that could not carry a block in its round cannot carry as much behind what is left of it
-		share /= float64(int(1) << min(2*b.lost-1, 30))
+		share = min(share, mostShare/2) / float64(int(1)<<min(2*b.lost-1, 30))
 	}
 	median := slices.Sorted(slices.Values(b.rates))[(len(b.rates)-1)/2]
 	return min(most, max(partBytes, int(min(1, share)*min(float64(most), median*runTime.Seconds()))))

@@ -28,7 +28,7 @@ func (b *Budget) play(parts ...uint32) {
 
 func TestOnlyRoundsThatKeepLosingLargeProposalsCutTheBudget(t *testing.T) {
 	b := New(0)
-	for _, rounds := range [][]uint32{{0, 0, 0, 0, 64}, {1, 1, 1, 1, 1}, {64, 0, 64, 0, 64}} {
+	for _, rounds := range [][]uint32{{0, 0, 0, 0, 64}, {1, 1, 1, 1, 1}, {64, 0, 64, 0, 64}, {64, 64}} {
 		b.play(rounds...)
 		require.InDelta(t, untimedBytes, b.Bytes(most), 1, rounds)
 	}
@@ -123,7 +123,7 @@ func TestExecutionDuringTheVoteCountsForTheBlockThatWasExecuted(t *testing.T) {
 	}
 }
 
-// stored has large blocks, of which the last three took a second round.
+// stored has large blocks, of which the last four took a second round.
 type stored struct {
 	comet.Blocks
 	signer cmttypes.Address
@@ -135,7 +135,7 @@ func (stored) LoadBlockMeta(int64) *cmttypes.BlockMeta {
 }
 func (stored) LoadBlockCommit(int64) *cmttypes.Commit { return nil }
 func (s stored) LoadSeenCommit(height int64) *cmttypes.Commit {
-	return &cmttypes.Commit{Height: height, Round: int32(height / 98), Signatures: []cmttypes.CommitSig{{ValidatorAddress: s.signer}}}
+	return &cmttypes.Commit{Height: height, Round: int32(height / 97), Signatures: []cmttypes.CommitSig{{ValidatorAddress: s.signer}}}
 }
 
 type oneSet struct{ comet.StateStore }

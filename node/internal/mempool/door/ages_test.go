@@ -12,7 +12,7 @@ import (
 
 var firstSent = time.Unix(1_800_000_000, 0)
 
-func emptyDoor() *Door { return New(func() int { return 0 }, false) }
+func emptyDoor() *Door { return New(func() Queue { return Queue{Size: 0} }, false) }
 
 func (d *Door) refuseAt(tx cmttypes.Tx, now time.Time) {
 	d.shares.noteRefusal(address(1), cmttypes.Txs{tx}, now)

@@ -16,7 +16,6 @@ import (
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/testing/knownbug"
 	"example.org/changeover/node/internal/fair"
 )
 
@@ -31,7 +30,7 @@ func payment(account int, sequence uint64) cmttypes.Tx {
 
 // seeded has the same accounts share a slot in every run.
 func seeded(backlog func() int) *Door {
-	d := New(backlog, false)
+	d := New(func() Queue { return Queue{Size: backlog()} }, false)
 	d.shares.seed = 1
 	return d
 }
@@ -67,6 +66,8 @@ type chain struct {
 	unseen float64
 	stuck  int
 	stands bool
+	// perBlock is what the chain's limits are known to let a block hold.
+	perBlock float64
 	// gossip is how long a payment takes to reach the proposer.
 	gossip time.Duration
 
@@ -79,7 +80,9 @@ type chain struct {
 
 func newChain(capacity float64, interval time.Duration) *chain {
 	c := &chain{now: time.Now(), capacity: capacity, interval: interval, draws: rand.New(rand.NewPCG(1, 2))}
-	c.Door, c.lastBlock = seeded(func() int { return c.stuck + int(float64(len(c.waiting))*(1-c.unseen)) }), c.now
+	c.Door, c.lastBlock = seeded(nil), c.now
+	c.gauge = newGauge(0, c.now)
+	c.backlog = func() Queue { return Queue{c.stuck + int(float64(len(c.waiting))*(1-c.unseen)), c.perBlock} }
 	return c
 }
 
@@ -122,10 +125,10 @@ func (c *chain) send(s *source, txs cmttypes.Txs) bool {
 	for i := range txs {
 		w := waiting{from: s, came: c.now}
 		binary.BigEndian.PutUint64(w.key[:], c.numbered-uint64(i))
-		if c.waiting = append(c.waiting, w); ticket.Timed {
-			ticket.Time(w.key)
+		if c.waiting = append(c.waiting, w); ticket.Probes && i == len(txs)-1 {
+			ticket.Probe(w.key)
 		}
-		ticket.Filed()
+		ticket.Filed(txs[i])
 	}
 	return true
 }
@@ -161,9 +164,13 @@ func TestOverloadKeepsTheChainBusyAndTheWaitBoundedAndEndsAtOnce(t *testing.T) {
 				usual := &source{rate: c.capacity / 4}
 				flood := &source{rate: c.capacity * times, batch: 10}
 				c.run(10*time.Second, usual)
-				require.Greater(t, c.run(30*time.Second, flood), 0.92)
+				span, longest := 30*time.Second, 5*time.Second
+				if times < leastPeak { // which begins as a peak does
+					span, longest = 70*time.Second, longestPeak+c.interval
+				}
+				require.Greater(t, c.run(span, flood), 0.92)
 				require.NotZero(t, flood.refused)
-				require.Less(t, slices.Max(flood.waits), 5*time.Second)
+				require.Less(t, slices.Max(flood.waits), longest)
 				require.Greater(t, c.run(10*time.Second, flood), 0.98)
 				require.Less(t, slices.Max(flood.waits), c.gauge.target+c.interval+time.Second/2)
 
@@ -194,7 +201,7 @@ func TestNothingIsRefusedBelowCapacity(t *testing.T) {
 
 func TestAQuietFastNodeTakesALargerBurst(t *testing.T) {
 	for _, fast := range []bool{false, true} {
-		_, admitted := New(func() int { return 6000 }, fast).Enter(address(1), cmttypes.Txs{payment(1, 0)}, time.Now())
+		_, admitted := New(func() Queue { return Queue{Size: 6000} }, fast).Enter(address(1), cmttypes.Txs{payment(1, 0)}, time.Now())
 		require.Equal(t, fast, admitted)
 	}
 }
@@ -261,7 +268,7 @@ func TestTheDoorAllowsForWhatItCannotCountAndForWhatNoBlockWants(t *testing.T) {
 	c.unseen = 0.5
 	c.run(20*time.Second, s)
 	c.run(10*time.Second, s)
-	require.Less(t, slices.Max(s.waits), 2*c.gauge.target, "which it would take if the door went by its count")
+	require.Less(t, slices.Max(s.waits), 5*time.Second, "with half of the queue unseen")
 
 	c = newChain(2000, 250*time.Millisecond)
 	s.rate = c.capacity / 2
@@ -322,7 +329,7 @@ func TestWhatFollowsARefusedTransactionIsRefusedUntilThatComesAgain(t *testing.T
 	enters := func(client, account int, sequence uint64) bool {
 		now = now.Add(lookEvery)
 		ticket, admitted := d.Enter(address(client), cmttypes.Txs{payment(account, sequence)}, now)
-		ticket.Filed()
+		ticket.Filed(nil)
 		return admitted
 	}
 	require.False(t, enters(1, 1, 7))
@@ -433,10 +440,24 @@ func TestFullBlocksThatAreSlowDoNotLengthenTheQueue(t *testing.T) {
 }
 
 func TestWhatIsAdmittedToAChainOfSmallBlocksWaitsUnderAMinute(t *testing.T) {
-	if knownbug.Open(t, "B161", "admitted payments wait") {
-		return
-	}
 	c, wallets := newChain(12.5, 4*time.Second), &source{rate: 25}
+	c.perBlock = 50
 	c.run(5*time.Minute, wallets)
 	require.Less(t, slices.Max(wallets.waits), time.Minute, "admitted payments wait")
+}
+
+func TestAQueueIsMeasuredByItsBytesAndGasToo(t *testing.T) {
+	require.Equal(t, Queue{Size: 100}, Measure(100, 30_000, 2e7, -1, -1))
+	require.Equal(t, Queue{100, 50}, Measure(100, 30_000, 2e7, 1<<20, 1e7))
+	require.Equal(t, Queue{2048, 1024}, Measure(100, 2<<20, 2e7, 1<<20, 1e8))
+}
+
+// Blocks take an account's first transaction ahead of a long queue, which is no shorter for that.
+func TestOnlyTheOldestProbeShowsWhatBlocksPassOver(t *testing.T) {
+	now := time.Now()
+	p := probes{waiting: []probe{{cmttypes.TxKey{1}, now, 5000}, {cmttypes.TxKey{2}, now, 9000}}}
+	p.note(200, func(key cmttypes.TxKey) Fate { return map[byte]Fate{1: Waits, 2: Ran}[key[0]] }, now)
+	require.Zero(t, p.unwanted)
+	p.note(200, func(cmttypes.TxKey) Fate { return Ran }, now)
+	require.Equal(t, 4600, p.unwanted)
 }

@@ -90,6 +90,13 @@ func (e *entry) heaviness() int {
 	return 0
 }
 
+func (e *entry) paymentsGas() uint64 {
+	if e.class == payments {
+		return e.gas
+	}
+	return 0
+}
+
 // incoming is a transaction that is not in the pool.
 type incoming struct {
 	id   ID

@@ -104,7 +104,7 @@ func TestWhatGatheredWhileTheNodeWasBehindIsNoBacklog(t *testing.T) {
 	late.Receive(p2p.Envelope{Src: comet.Peers(late.Switch)[0], Message: &Message{Txs: forgeries(t, maxAsked), Have: []ID{idNumbered(1)}}})
 	require.Eventually(t, func() bool {
 		waiting, room := backend.Backlog()
-		return waiting == 0 && room == empty
+		return waiting.Size == 0 && room == empty
 	}, patience, time.Millisecond)
 }
 

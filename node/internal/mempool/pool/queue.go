@@ -18,7 +18,8 @@ type queue struct {
 	arrived  [classes][]*entry // may still list some that are gone
 	arrivals uint64
 	held     [classes]amount
-	heavy    int // how many entries are
+	heavy    int    // how many entries are
+	gas      uint64 // of the payments
 	lanes    map[string]*lane
 	owed     debts
 	// These number them, so that what each has met can be marked, and need not be looked up.
@@ -101,7 +102,7 @@ func (q *queue) add(e *entry) {
 	q.arrived[e.class] = append(q.arrived[e.class], e)
 	q.held[e.class].count++
 	q.held[e.class].bytes += len(e.tx)
-	q.heavy += e.heaviness()
+	q.heavy, q.gas = q.heavy+e.heaviness(), q.gas+e.paymentsGas()
 	q.owed.change(e.fees, (*uint256.Int).Add)
 	if e.opaque {
 		e.after, q.lastOpaque = q.lastOpaque, e
@@ -172,7 +173,7 @@ func (q *queue) remove(entries ...*entry) {
 		delete(q.byID, e.id)
 		q.held[e.class].count--
 		q.held[e.class].bytes -= len(e.tx)
-		q.heavy -= e.heaviness()
+		q.heavy, q.gas = q.heavy-e.heaviness(), q.gas-e.paymentsGas()
 		q.owed.change(e.fees, (*uint256.Int).Sub)
 	}
 }

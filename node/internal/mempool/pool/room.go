@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"example.org/changeover/node/internal/mempool"
+	"example.org/changeover/node/internal/mempool/door"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 
 // Backlog is [mempool.Backend]'s. While the pool is half full, what listed peers hold has the first claim to its room. Otherwise
 // each node would fill the same room with its own clients' payments, and have none for the others'.
-func (b *Backend) Backlog() (waiting, room int) {
+func (b *Backend) Backlog() (waiting door.Queue, room int) {
 	p, coming := b.pool, b.gossip.backlog()
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -27,7 +28,11 @@ func (b *Backend) Backlog() (waiting, room int) {
 	if room = most.count - held.count; room < most.count/2 {
 		room -= coming
 	}
-	return held.count + coming, max(0, min(room, (most.bytes-held.bytes)/min(bulkyBytes, max(1, most.bytes/2))))
+	if v := p.view.Load(); v != nil {
+		waiting = door.Measure(held.count, held.bytes, float64(p.queue.gas), v.limits.bytes, v.limits.gas)
+	}
+	waiting.Size += coming
+	return waiting, max(0, min(room, (most.bytes-held.bytes)/min(bulkyBytes, max(1, most.bytes/2))))
 }
 
 // forClients is less than all, so that what they send finds room on other nodes.

@@ -34,7 +34,7 @@ func TestTheBacklogCountsWhatListedPeersHoldAndLeavesThemTheSecondHalfOfThePool(
 	b := &Backend{pool: c.Pool, gossip: NewReactor(c.Pool, Gossip{})}
 	backlog := func() []int {
 		waiting, room := b.Backlog()
-		return []int{waiting, room}
+		return []int{waiting.Size, room}
 	}
 	c.submit(txs[:4]...)
 	b.gossip.peers = []*peer{{listed: true, offered: make([]ID, 100)}}

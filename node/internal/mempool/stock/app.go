@@ -26,6 +26,7 @@ type checkedApp struct {
 	claims   func(tx []byte) []mempool.Claim
 	doubted  sync.Map // of the keys whose next recheck is to be in full
 	budget   *budget.Budget
+	checked  checked
 	rejected int64 // the last height at which the application rejected a proposal
 }
 
@@ -41,6 +42,14 @@ func (a *checkedApp) doubt(txs cmttypes.Txs) {
 }
 
 func (a *checkedApp) CheckTx(ctx context.Context, req *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
+	res, err := a.check(ctx, req)
+	if err == nil && res.IsOK() {
+		a.checked.add(res.GasWanted, len(req.Tx))
+	}
+	return res, err
+}
+
+func (a *checkedApp) check(ctx context.Context, req *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
 	if req.Type != abci.CheckTxType_Recheck {
 		return a.Application.CheckTx(ctx, req)
 	}

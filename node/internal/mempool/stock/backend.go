@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -55,6 +56,8 @@ type Backend struct {
 	reactor reactor
 	peers   comet.Switch
 	state   func() (comet.State, error)
+	// blockBytes and blockGas are the chain's limits.
+	blockBytes, blockGas atomic.Int64
 
 	// order has transactions enter one at a time. CometBFT checks each under the application's lock and lists it after letting go.
 	// So two of one account could change places, the later would fail in its block, and all that follow it would be refused.

@@ -42,6 +42,7 @@ func (b *Backend) Run(ctx context.Context) {
 	var since, due int64
 	for height := b.config.Tip.Last().Height; b.config.Tip.Await(ctx, height+1) == nil; {
 		height = b.config.Tip.Last().Height
+		b.noteBlockLimits()
 		b.evictExpired()
 		b.recall()
 		front := b.ReapMaxTxs(1) // which waits for the recheck

@@ -1,9 +1,12 @@
 package stock
 
 import (
+	"sync"
+
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/node/internal/mempool"
+	"example.org/changeover/node/internal/mempool/door"
 )
 
 const reserveShare = 10
@@ -18,11 +21,38 @@ func (b *Backend) reserve() amount {
 	return amount{1 + b.limits.Size/reserveShare, max(b.limits.MaxTxsBytes/reserveShare, int64(b.limits.MaxTxBytes))}
 }
 
-// Backlog is [mempool.Backend]'s. Peers' transactions wait in their own mempools, which the door allows for.
-func (b *Backend) Backlog() (waiting, room int) {
+// Backlog is [mempool.Backend]'s. Peers' transactions wait in their own mempools, uncounted.
+func (b *Backend) Backlog() (waiting door.Queue, room int) {
 	const paymentBytes = 1 << 10
-	waiting, bytesLeft := b.Size(), b.limits.MaxTxsBytes-b.SizeBytes()
-	return waiting, max(0, min(b.limits.Size-waiting, int(bytesLeft/min(paymentBytes, max(1, b.limits.MaxTxsBytes/2)))))
+	txs, bytes := b.Size(), b.SizeBytes()
+	waiting = door.Measure(txs, int(bytes), float64(bytes)*b.app.checked.gasPerByte(), b.blockBytes.Load(), b.blockGas.Load())
+	return waiting, max(0, min(b.limits.Size-txs, int((b.limits.MaxTxsBytes-bytes)/min(paymentBytes, max(1, b.limits.MaxTxsBytes/2)))))
+}
+
+func (b *Backend) noteBlockLimits() {
+	if state, err := b.state(); err == nil {
+		b.blockBytes.Store(state.ConsensusParams.Block.MaxBytes)
+		b.blockGas.Store(state.ConsensusParams.Block.MaxGas)
+	}
+}
+
+// checked has fading sums over the transactions that have passed a check or a recheck. CometBFT does not say how much gas it holds.
+type checked struct {
+	mu         sync.Mutex
+	gas, bytes float64
+}
+
+func (c *checked) add(gas int64, bytes int) {
+	const kept = 0.99
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.gas, c.bytes = kept*c.gas+float64(gas), kept*c.bytes+float64(bytes)
+}
+
+func (c *checked) gasPerByte() float64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.gas / max(1, c.bytes)
 }
 
 func (b *Backend) isHalfFull() bool {
