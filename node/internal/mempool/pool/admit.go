@@ -62,18 +62,15 @@ func (p *Pool) admitAtOnce(tx []byte, from origin) error {
 var errRefusedLately = errors.New("refused since the last block")
 
 func (p *Pool) noteRefusal(id ID) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if len(p.refused) < p.limits.Txs {
-		p.refused[id] = true
+	if p.refusals.Add(1) <= int64(p.limits.Txs) {
+		p.refused.Store(id, nil)
 	}
 }
 
 // refusedLately keeps a rival relayer's transaction from being fetched and checked once for each peer that took it.
 func (p *Pool) refusedLately(id ID) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.refused[id]
+	_, refused := p.refused.Load(id)
+	return refused
 }
 
 // screen turns away what needs no decoding to be turned away.

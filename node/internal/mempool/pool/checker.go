@@ -98,12 +98,13 @@ func (r *Reactor) checkNext(p *peer) bool {
 			p.turns.yield(r.strangers)
 			meter.Charge(took)
 		}
+		pauses := r.mustPause(p)
 		r.mu.Lock()
 		if r.file(p, &p.inbox, l, err); err != nil && isFault(err) {
 			r.mu.Unlock()
 			r.punish(p, took)
 			return true
-		} else if time.Since(began) > idlePoll || r.mustPause(p) {
+		} else if time.Since(began) > idlePoll || pauses {
 			r.mu.Unlock()
 			return true
 		}

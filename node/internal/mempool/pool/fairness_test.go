@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
+	"github.com/holiman/uint256"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/larkspur/larkspurtest"
@@ -156,6 +157,30 @@ func BenchmarkAProposalFromAFullPool(b *testing.B) {
 	}
 	for b.Loop() {
 		q.propose(blockLimits{bytes: 20 << 20, gas: -1, enough: 3_000_000})
+	}
+}
+
+// BenchmarkAProposalFromAPoolOfUnpaid has no payment that may go out of its turn, so that each pass walks the whole pool.
+func BenchmarkAProposalFromAPoolOfUnpaid(b *testing.B) {
+	q, tx := newQueue(noneUsed), pay(b, 1, 1)
+	for id := range 100_000 {
+		c := claim{"busy", uint64(id)}
+		if id >= 5000 {
+			c = claim{fmt.Sprint("account ", id), 0}
+		}
+		q.add(&entry{id: idNumbered(id), tx: tx, class: payments, claims: []claim{c}})
+	}
+	for _, again := range []bool{false, true} {
+		b.Run(fmt.Sprint("asked before=", again), func(b *testing.B) {
+			reads := 0
+			for b.Loop() {
+				for _, e := range q.arrived[payments] {
+					e.wasUnpaid = again
+				}
+				q.propose(blockLimits{bytes: 20 << 20, gas: -1, enough: 1 << 20, funds: func(purse) (none uint256.Int) { reads++; return none }})
+			}
+			b.ReportMetric(float64(reads)/float64(b.N), "reads/op")
+		})
 	}
 }
 

@@ -1,7 +1,6 @@
 package pool
 
 import (
-	"cmp"
 	"hash/maphash"
 	"runtime"
 	"slices"
@@ -59,15 +58,16 @@ type Pool struct {
 	committed         chan struct{}            // holds a token if a block was committed since it was last read
 	included          *recent.Set[ID]          // by recent blocks, which ran them
 	seals             *recent.Set[copies.Seal] // of those
+	refused           sync.Map                 // of the IDs of the listed peers' transactions, since the last block
+	refusals          atomic.Int64             // of those
 	unordered         copies.Admitted
 	peers             network
 	holdings          *Holdings    // may be nil
 	validators        atomic.Int64 // see SetValidators
 
-	mu      sync.Mutex
-	queue   *queue
-	refused map[ID]bool // of the listed peers' transactions, since the last block
-	unmet   [][]byte    // were in blocks, but never here; see catchUp
+	mu    sync.Mutex
+	queue *queue
+	unmet [][]byte // were in blocks, but never here; see catchUp
 	// unspread have been filed, and the peers have yet to be told.
 	unspread []*entry
 	// early are ahead of their turn, by the claim that is. watched is set while a timer looks for gaps that last.
@@ -121,7 +121,6 @@ func New(app *baseapp.BaseApp, cdc codec.Codec, limits Limits) *Pool {
 		seals:     recent.New[copies.Seal](includedKept),
 		unordered: copies.NewAdmitted(includedKept),
 		peers:     noNetwork{},
-		refused:   map[ID]bool{},
 		early:     map[claim][]*candidate{},
 	}
 	p.queue = newQueue(func(account string) uint64 { return p.view.Load().sequence(account) })
@@ -176,8 +175,8 @@ func (p *Pool) notify() {
 func (p *Pool) Knows(id ID) bool { return p.get(id) != nil || p.included.Has(id) }
 
 func (p *Pool) get(id ID) *entry {
-	p.mu.Lock()
-	defer p.mu.Unlock()
+	p.queue.listing.RLock()
+	defer p.queue.listing.RUnlock()
 	return p.queue.byID[id]
 }
 
@@ -185,17 +184,15 @@ func (p *Pool) get(id ID) *entry {
 func (p *Pool) entries() []*entry { return p.entriesAfter(0) }
 
 func (p *Pool) entriesAfter(arrival uint64) []*entry {
-	p.mu.Lock()
-	entries := p.queue.after(arrival)
-	p.mu.Unlock()
-	slices.SortFunc(entries, func(a, b *entry) int { return cmp.Compare(a.arrival, b.arrival) })
-	return entries
+	p.queue.listing.RLock()
+	defer p.queue.listing.RUnlock()
+	return p.queue.after(arrival)
 }
 
 // keepWaiting deletes from a list the entries that have gone.
 func (p *Pool) keepWaiting(entries []*entry) []*entry {
-	p.mu.Lock()
-	defer p.mu.Unlock()
+	p.queue.listing.RLock()
+	defer p.queue.listing.RUnlock()
 	return slices.DeleteFunc(entries, (*entry).isGone)
 }
 

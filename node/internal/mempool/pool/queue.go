@@ -3,17 +3,21 @@ package pool
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/holiman/uint256"
 
 	"example.org/changeover/internal/standard/trace"
 )
 
-// queue is what the pool holds, by arrival and by account. It has no lock, clock or application.
+// queue is what the pool holds, by arrival and by account. It has no clock or application, and is under the pool's lock.
 //
 // It never has a gap: each entry could go into a block after those that came before it. So all that
 // is passed on to peers can be made to pay its fee, and whoever holds an entry holds its predecessors.
 type queue struct {
+	// listing is also held to change byID, arrived or an entry's gone, and is enough to read them. The state is read under the
+	// pool's lock and never under this, so gossip does not wait for the disk, and nor do the votes that come with it.
+	listing  sync.RWMutex
 	byID     map[ID]*entry
 	arrived  [classes][]*entry // may still list some that are gone
 	arrivals uint64
@@ -97,6 +101,8 @@ func (q *queue) next(account string, base uint64) uint64 {
 
 // add files an entry that is the next of each of its signers.
 func (q *queue) add(e *entry) {
+	q.listing.Lock()
+	defer q.listing.Unlock()
 	q.arrivals++
 	q.byID[e.id], e.arrival, e.pooled = e, q.arrivals, trace.Now()
 	q.arrived[e.class] = append(q.arrived[e.class], e)
@@ -168,9 +174,11 @@ func (q *queue) remove(entries ...*entry) {
 				entries, l.entries = l.take(entries, l.entries[kept:]), l.entries[:kept]
 			}
 		}
+		q.listing.Lock()
 		e.gone, e.after = true, nil
-		e.decoded.Store(nil)
 		delete(q.byID, e.id)
+		q.listing.Unlock()
+		e.decoded.Store(nil)
 		q.held[e.class].count--
 		q.held[e.class].bytes -= len(e.tx)
 		q.heavy, q.gas = q.heavy-e.heaviness(), q.gas-e.paymentsGas()
@@ -222,9 +230,11 @@ func (q *queue) all() []*entry { return q.after(0) }
 
 // tidy forgets entries that are gone, and lanes that are empty.
 func (q *queue) tidy() {
+	q.listing.Lock()
 	for c := range q.arrived {
 		q.arrived[c] = slices.DeleteFunc(q.arrived[c], (*entry).isGone)
 	}
+	q.listing.Unlock()
 	for account, l := range q.lanes {
 		if len(l.entries) == 0 {
 			delete(q.lanes, account)

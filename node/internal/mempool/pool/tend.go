@@ -80,8 +80,9 @@ func (p *Pool) advance(v *view, claims []claim) {
 
 func (p *Pool) tend() {
 	p.settle()
+	p.refused.Clear()
+	p.refusals.Store(0)
 	p.mu.Lock()
-	p.refused = map[ID]bool{}
 	p.queue.tidy()
 	p.mu.Unlock()
 	p.peers.retry()
