@@ -416,6 +416,7 @@ The bugs that are open are in [the README](../README.md#known-issues), each with
 - [Why rounds end](why-rounds-end.md)
 - [Two cores, again](two-cores-again.md)
 - [Compact blocks, and the rest of what CUBIC needs](compact-blocks.md)
+- [The queue, against what blocks commit](the-queue-in-blocks.md)
 
 ## Bugs
 
@@ -1284,5 +1285,6 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [B183. A rehearsal's relayers used headers that real ones cannot read](bug-B183-a-rehearsals-relayer-knew-too-much.md)
 - [B184. Stuck endpoints got their turns back together, and transfers expired](bug-B184-stuck-endpoints-were-pardoned-together.md)
 - [B185. The view's redirect shut browsers out](bug-B185-the-views-redirect-shut-browsers-out.md)
+- [B195. A peer's votes could wait for the pool's disk](bug-B195-votes-waited-for-the-pools-disk.md)
 - [B225. Tests that took one order of events for the only one](bug-B225-tests-that-assumed-an-order.md)
 - [B235. A fault that was aimed at the handoff struck an arming that was withdrawn](bug-B235-a-fault-struck-an-arming-that-was-withdrawn.md)
