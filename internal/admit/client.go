@@ -21,7 +21,7 @@ const longestCall = time.Minute
 
 var network = &http.Transport{
 	Proxy:                  http.ProxyFromEnvironment,
-	MaxIdleConnsPerHost:    32,
+	MaxIdleConnsPerHost:    256, // a relayer has so many calls under way to a distant server, and a new connection takes a round trip
 	MaxResponseHeaderBytes: 64 << 10,
 	IdleConnTimeout:        5 * time.Second, // CometBFT hangs up after ten
 }

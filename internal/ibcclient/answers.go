@@ -3,6 +3,7 @@ package ibcclient
 import (
 	"context"
 	"encoding/json"
+	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmtbytes "github.com/cometbft/cometbft/libs/bytes"
@@ -53,9 +54,11 @@ func (e *endpoint) ownEvents(ctx context.Context, height int64) ([]abci.Event, e
 func (e *endpoint) query(ctx context.Context, path string, data []byte, height int64, prove bool) (queryAnswer, error) {
 	var answer plainJSON[struct{ Response queryAnswer }]
 	params := map[string]any{"path": path, "data": cmtbytes.HexBytes(data), "height": height, "prove": prove}
+	began := time.Now()
 	if _, err := e.plain.Call(ctx, "abci_query", params, &answer); err != nil {
 		return queryAnswer{}, err
 	}
+	e.roundTrip.note(time.Since(began))
 	if r := answer.value.Response; r.Code != abci.CodeTypeOK {
 		return queryAnswer{}, &Refusal{r.Codespace, r.Code, r.Log}
 	}

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 	cmttypes "github.com/cometbft/cometbft/types"
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -82,8 +81,8 @@ func (c *Chain) Latest(ctx context.Context) (*cmttypes.Header, error) { return c
 // LatestFrom is [Chain.Latest] of an endpoint that has reached a height.
 func (c *Chain) LatestFrom(ctx context.Context, height int64) (*cmttypes.Header, error) {
 	// Not /status, which rebuilds the validator set's priorities on every call.
-	return Call(ctx, c, func(ctx context.Context, rpc *rpchttp.HTTP) (*cmttypes.Header, error) {
-		result, err := rpc.Header(ctx, nil)
+	return callEndpoints(ctx, c, func(ctx context.Context, e *endpoint) (*cmttypes.Header, error) {
+		result, err := e.rpc.Header(ctx, nil)
 		switch {
 		case err != nil:
 			return nil, err
@@ -92,8 +91,22 @@ func (c *Chain) LatestFrom(ctx context.Context, height int64) (*cmttypes.Header,
 		case result.Header.Height < height:
 			return nil, fmt.Errorf("the endpoint is at height %d, and the chain has reached %d", result.Header.Height, height)
 		}
+		e.latest.Store(&heardHeader{result.Header, time.Now()})
 		return result.Header, nil
 	})
+}
+
+type heardHeader struct {
+	header *cmttypes.Header
+	at     time.Time
+}
+
+// Recent is [Chain.Latest], unless the endpoint that would be asked first has given that to any caller so lately. Don't modify the result.
+func (c *Chain) Recent(ctx context.Context, within time.Duration) (*cmttypes.Header, error) {
+	if heard := c.toAsk(ctx)[0].latest.Load(); heard != nil && time.Since(heard.at) < within {
+		return heard.header, nil
+	}
+	return c.Latest(ctx)
 }
 
 // Height is the height of [Chain.Latest].

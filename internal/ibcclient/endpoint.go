@@ -32,6 +32,9 @@ type endpoint struct {
 	timedOut atomic.Pointer[time.Time] // nil once it has answered again
 	dawdled  atomic.Pointer[time.Time]
 	behind   atomic.Bool
+
+	roundTrip roundTrip
+	latest    atomic.Pointer[heardHeader]
 }
 
 func (e *endpoint) benched() bool {

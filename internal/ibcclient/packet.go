@@ -52,7 +52,7 @@ func CommitmentOf(hash []byte) (c Commitment) {
 // Commitments has those of a channel's end, by sequence.
 func Commitments(ctx context.Context, state gogogrpc.ClientConn, end ChannelEnd) (map[uint64]Commitment, error) {
 	found := map[uint64]Commitment{}
-	_, err := AllPages(func(page *query.PageRequest) (sequences []uint64, _ *query.PageResponse, _ error) {
+	_, err := AllSmallItems(func(page *query.PageRequest) (sequences []uint64, _ *query.PageResponse, _ error) {
 		response, err := channeltypes.NewQueryClient(state).PacketCommitments(ctx,
 			&channeltypes.QueryPacketCommitmentsRequest{PortId: end.Port, ChannelId: end.ID, Pagination: page})
 		for _, commitment := range response.GetCommitments() {

@@ -17,6 +17,7 @@ import (
 const (
 	pageSize    = 1000
 	maxPages    = 200
+	longerPages = 5        // times
 	largestList = 32 << 20 // bytes of protobuf
 )
 
@@ -97,10 +98,19 @@ func callAt[T any](ctx context.Context, c *Chain, height int64, request func(con
 
 // AllPages gathers every page of a paginated query.
 func AllPages[T any](fetch func(*query.PageRequest) ([]T, *query.PageResponse, error)) ([]T, error) {
+	return allPages(1, fetch)
+}
+
+// AllSmallItems is [AllPages] for items of a few dozen bytes. Its later pages are longer, since each takes a round trip.
+func AllSmallItems[T any](fetch func(*query.PageRequest) ([]T, *query.PageResponse, error)) ([]T, error) {
+	return allPages(longerPages, fetch)
+}
+
+func allPages[T any](laterTimes uint64, fetch func(*query.PageRequest) ([]T, *query.PageResponse, error)) ([]T, error) {
 	var all []T
 	var size int
-	page := &query.PageRequest{Limit: pageSize}
-	for range maxPages {
+	pages := maxPages / laterTimes
+	for page, left := (&query.PageRequest{Limit: pageSize}), pages; left > 0; page.Limit, left = laterTimes*pageSize, left-1 {
 		items, next, err := fetch(page)
 		if err != nil {
 			return nil, err
@@ -116,7 +126,7 @@ func AllPages[T any](fetch func(*query.PageRequest) ([]T, *query.PageResponse, e
 			return all, nil
 		}
 	}
-	return nil, fmt.Errorf("the answer has more than %d pages", maxPages)
+	return nil, fmt.Errorf("the answer has more than %d pages", pages)
 }
 
 // sizeOf takes a pointer to a message, or to a pointer to one. Anything else is small.

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -24,32 +25,40 @@ type backlog struct {
 // pending: events merely supply the contents, so a relayer that missed them loses nothing.
 func readBacklog(ctx context.Context, from, to gogogrpc.ClientConn, l lane) (backlog, error) {
 	b := backlog{lane: l}
-	var err error
-	if !l.fromClosed && !l.toClosed {
-		if b.sentByFrom, err = l.protocol.committed(ctx, from, l.from); err != nil {
-			return b, err
-		}
-		if b.inbound, err = l.protocol.unreceived(ctx, to, l.to, slices.Sorted(maps.Keys(b.sentByFrom))); err != nil {
-			return b, err
-		}
+	var ofFrom, ofTo error
+	together(func() { ofFrom = b.readSentByFrom(ctx, from, to) }, func() { ofTo = b.readSentByTo(ctx, from, to) })
+	return b, cmp.Or(ofFrom, ofTo)
+}
+
+func (b *backlog) readSentByFrom(ctx context.Context, from, to gogogrpc.ClientConn) (err error) {
+	if b.fromClosed || b.toClosed {
+		return nil
 	}
-	if b.sentByTo, err = l.protocol.committed(ctx, to, l.to); err != nil {
-		return b, err
+	if b.sentByFrom, err = b.protocol.committed(ctx, from, b.from); err != nil {
+		return err
+	}
+	b.inbound, err = b.protocol.unreceived(ctx, to, b.to, slices.Sorted(maps.Keys(b.sentByFrom)))
+	return err
+}
+
+func (b *backlog) readSentByTo(ctx context.Context, from, to gogogrpc.ClientConn) (err error) {
+	if b.sentByTo, err = b.protocol.committed(ctx, to, b.to); err != nil {
+		return err
 	}
 	sent := slices.Sorted(maps.Keys(b.sentByTo))
-	if b.unreceived, err = l.protocol.unreceived(ctx, from, l.from, sent); err != nil {
-		return b, err
+	if b.unreceived, err = b.protocol.unreceived(ctx, from, b.from, sent); err != nil {
+		return err
 	}
-	if !l.toClosed { // a closed channel takes no acknowledgements
+	if !b.toClosed { // a closed channel takes no acknowledgements
 		b.received = slices.DeleteFunc(sent, func(sequence uint64) bool {
 			_, found := slices.BinarySearch(b.unreceived, sequence)
 			return found
 		})
 	}
-	if l.fromClosed {
-		err = b.setAsideUnwritten(ctx, from)
+	if b.fromClosed {
+		return b.setAsideUnwritten(ctx, from)
 	}
-	return b, err
+	return nil
 }
 
 func (b *backlog) wasRefunded(sequence uint64) bool {

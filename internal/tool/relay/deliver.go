@@ -107,19 +107,20 @@ func (c *relayer) groups(msgs []pendingMsg) [][]pendingMsg {
 // batches proves messages as they are wanted, and cuts each group into transactions.
 func (c *relayer) batches(ctx context.Context, prover prover, updates []sdk.Msg, groups [][]pendingMsg) iter.Seq[[]provenMsg] {
 	return func(yield func([]provenMsg) bool) {
+		requests := newFanOut(ctx, prover.chain, parallelRequests)
 		for _, pendingMsgs := range groups {
 			var unproven []pendingMsg
 			for _, m := range pendingMsgs {
 				if !m.alone {
 					unproven = append(unproven, m)
-				} else if !yield(prover.complete(ctx, []pendingMsg{m})) {
+				} else if !yield(prover.complete(ctx, requests, []pendingMsg{m})) {
 					return
 				}
 			}
 			var ready []provenMsg
 			for len(unproven)+len(ready) > 0 && ctx.Err() == nil {
 				more := min(len(unproven), c.options.MaxBatch-len(ready))
-				ready = slices.Concat(ready, prover.complete(ctx, unproven[:more]))
+				ready = slices.Concat(ready, prover.complete(ctx, requests, unproven[:more]))
 				batch := fitting(updates, ready, c.room.bytes())
 				ready, unproven = independent(ready[len(batch):]), independent(unproven[more:])
 				if !yield(batch) {

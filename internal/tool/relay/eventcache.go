@@ -9,16 +9,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"example.org/changeover/internal/ibcclient"
 )
 
 const (
 	mostSought       = cachedEvents / 4 // of one kind on one lane
 	searchesPerFetch = 200
-	// parallelRequests is for a distant endpoint: each message takes a proof, and each packet a search.
-	parallelRequests = 32
 	firstSearchPause = 250 * time.Millisecond
 	lastSearchPause  = 10 * time.Second
 )
@@ -65,19 +61,18 @@ func (c *eventCache) fetch(ctx context.Context, end ibcclient.ChannelEnd, keyOf 
 			missing = append(missing, key)
 		}
 	}
-	if c.walking(ctx, of, missing) {
+	if c.walking(ctx, hunt{missing, fits, of}) {
 		return known, nil
 	}
 
 	c.longestDueFirst(missing)
-	var group errgroup.Group
-	group.SetLimit(parallelRequests)
+	var firstFailure sync.Once
 	var failure error
 	// A node goes on with a search that we have given up on, so more of them would only swamp it.
 	var swamped atomic.Bool
-	search := func(key eventKey) (int, error) {
+	c.searchEach(ctx, missing, searchesPerFetch, func(key eventKey) int {
 		if swamped.Load() {
-			return 0, nil
+			return 0
 		}
 		found, err := c.search(ctx, key, end)
 		if unfit(key) {
@@ -86,33 +81,31 @@ func (c *eventCache) fetch(ctx context.Context, end ibcclient.ChannelEnd, keyOf 
 		if errors.Is(err, context.DeadlineExceeded) {
 			swamped.Store(true)
 		}
-		return found, err
-	}
-	searches, batched := 0, true
-	for _, key := range missing {
-		if !c.wants(key) {
-			continue
+		if err != nil {
+			firstFailure.Do(func() { failure = err })
 		}
-		if batched {
-			// One answer may hold the next hundred events, and searches made meanwhile would each fetch it again.
-			var found int
-			found, failure = search(key)
-			batched = found > 1 && failure == nil
-		} else {
-			group.Go(func() error {
-				_, err := search(key)
-				return err
-			})
-		}
-		if searches++; searches == searchesPerFetch {
-			break
-		}
-	}
-	failure = cmp.Or(group.Wait(), failure)
+		return found
+	})
 	if slices.ContainsFunc(missing, unfit) {
 		failure = cmp.Or(failure, errFalseEvent)
 	}
 	return known, failure
+}
+
+// searchEach makes at most so many searches, for those of the events that are still wanted. A search says how many events came with its answer.
+func (c *eventCache) searchEach(ctx context.Context, keys []eventKey, most int, search func(eventKey) (found int)) {
+	// One answer may hold the next hundred events, and searches made meanwhile would each fetch it again.
+	for batched := true; batched && len(keys) > 0 && most > 0; keys = keys[1:] {
+		if c.wants(keys[0]) {
+			batched, most = search(keys[0]) > 1, most-1
+		}
+	}
+	keys = slices.DeleteFunc(slices.Clone(keys), func(key eventKey) bool { return !c.wants(key) })
+	newFanOut(ctx, c.chain, parallelRequests).each(min(len(keys), most), func(i int) {
+		if c.wants(keys[i]) {
+			search(keys[i])
+		}
+	})
 }
 
 // longestDueFirst begins with those never sought, or a few thousand that are gone would take every search.

@@ -101,17 +101,23 @@ func plan(b backlog, known contents, from, to clock) []pendingMsg {
 	return append(receipts, pendingMsgs...) // first, since only they have a deadline
 }
 
-// urgentFirst sorts the deliveries that lead an unordered lane's plan, nearest deadline first. Those
-// that will have expired by soon go last, or every batch would be filled with them and be refused.
+// urgentFirst sorts an unordered lane's plan: deliveries, nearest deadline first, then refunds, and then acknowledgements.
+// Deliveries that will have expired by soon go after the others, or every batch would be filled with them and be refused.
 func urgentFirst(pendingMsgs []pendingMsg, soon clock) {
-	if other := slices.IndexFunc(pendingMsgs, func(e pendingMsg) bool { return e.kind != receive || e.lane.ordered }); other >= 0 {
-		pendingMsgs = pendingMsgs[:other]
+	if bound := slices.IndexFunc(pendingMsgs, pendingMsg.followsOthers); bound >= 0 {
+		pendingMsgs = pendingMsgs[:bound]
 	}
+	const noDeadline, expiring, refund, acknowledgement = math.MaxUint64 - 3, math.MaxUint64 - 2, math.MaxUint64 - 1, math.MaxUint64
 	rank := func(e pendingMsg) uint64 {
-		if soon.expired(e.packet) {
-			return math.MaxUint64
+		switch {
+		case e.kind == acknowledge:
+			return acknowledgement
+		case e.kind == timeOut:
+			return refund
+		case soon.expired(e.packet):
+			return expiring
 		}
-		return cmp.Or(e.packet.deadline.Timestamp, math.MaxUint64-1)
+		return min(cmp.Or(e.packet.deadline.Timestamp, noDeadline), noDeadline)
 	}
 	slices.SortStableFunc(pendingMsgs, func(a, b pendingMsg) int { return cmp.Compare(rank(a), rank(b)) })
 }

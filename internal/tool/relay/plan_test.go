@@ -2,6 +2,7 @@ package relay
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -73,6 +74,16 @@ func TestABacklogGoesNearestDeadlineFirst(t *testing.T) {
 	}
 	require.Equal(t, "recv4 recv5 recv3 recv2 recv1 ack6", sorted(lane{}))
 	require.Equal(t, "recv1 recv2 recv3 recv4 recv5 ack6", sorted(lane{ordered: true}))
+}
+
+func TestABacklogsRefundsGoAfterItsDeliveriesAndBeforeItsAcknowledgements(t *testing.T) {
+	var pendingMsgs []pendingMsg
+	for i, kind := range []msgKind{receive, acknowledge, acknowledge, timeOut, timeOut, confirmClose} {
+		pendingMsgs = append(pendingMsgs, pendingMsg{kind: kind, packet: packet{sequence: uint64(i + 1), deadline: channeltypes.Timeout{Timestamp: math.MaxUint64 - uint64(i)}}})
+	}
+	urgentFirst(pendingMsgs, clock{time: time.Unix(0, 10)})
+	require.Equal(t, "recv1 timeout4 timeout5 ack2 ack3", describe(pendingMsgs[:5]))
+	require.Equal(t, confirmClose, pendingMsgs[5].kind)
 }
 
 func TestABusyLaneDoesNotStarveAQuietOne(t *testing.T) {

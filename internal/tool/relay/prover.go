@@ -43,9 +43,9 @@ func (p prover) commitment(ctx context.Context, key, want []byte) (ibcclient.Pro
 }
 
 // complete makes a message of each pending one. That is nil if its proof could not be had, which is no fault of its event.
-func (p prover) complete(ctx context.Context, pendingMsgs []pendingMsg) []provenMsg {
+func (p prover) complete(ctx context.Context, requests *fanOut, pendingMsgs []pendingMsg) []provenMsg {
 	provenMsgs := make([]provenMsg, len(pendingMsgs))
-	inParallel(len(pendingMsgs), func(i int) {
+	requests.each(len(pendingMsgs), func(i int) {
 		m := pendingMsgs[i]
 		msg, err := m.lane.protocol.message(ctx, p, m)
 		if err != nil && !errors.Is(err, errFalseEvent) {

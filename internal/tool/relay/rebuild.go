@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"iter"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -22,6 +23,7 @@ const (
 	blockBytesPerSend = 8 << 10
 	mostVouchers      = 100 // that are looked up in one rebuild
 	longestPath       = 4 << 10
+	heightsAtOnce     = 20 * ibcclient.MetasAtOnce
 	// fruitless is how long a rebuild goes on while it finds nothing.
 	fruitless = 10 * time.Second
 )
@@ -58,13 +60,15 @@ func (c *eventCache) rebuildSends(ctx context.Context, of sends, missing []event
 		r.wanted[hash] = append(r.wanted[hash], key)
 	}
 	largest := blockBytesPerSend * len(missing) / int(highest-lowest+1)
-	for first := lowest; first <= highest && ctx.Err() == nil; first += ibcclient.MetasAtOnce {
-		metas, _ := c.chain.BlockMetas(ctx, first, min(first+ibcclient.MetasAtOnce-1, highest)) // later ones may not be pruned
-		inParallel(len(metas), func(i int) {
-			if meta := metas[i]; meta.NumTxs > 0 && meta.BlockSize <= largest {
-				r.read(ctx, meta.Header.Height)
-			}
+	requests := newFanOut(ctx, c.chain, parallelRequests)
+	for first := lowest; first <= highest && ctx.Err() == nil; first += heightsAtOnce {
+		metas := make([][]*cmttypes.BlockMeta, min(highest-first, heightsAtOnce-1)/ibcclient.MetasAtOnce+1)
+		requests.each(len(metas), func(i int) {
+			from := first + int64(i)*ibcclient.MetasAtOnce
+			metas[i], _ = c.chain.BlockMetas(ctx, from, min(from+ibcclient.MetasAtOnce-1, highest)) // later ones may not be pruned
 		})
+		worthReading := slices.DeleteFunc(slices.Concat(metas...), func(meta *cmttypes.BlockMeta) bool { return meta.NumTxs <= 0 || meta.BlockSize > largest })
+		requests.each(len(worthReading), func(i int) { r.read(ctx, worthReading[i].Header.Height) })
 	}
 }
 

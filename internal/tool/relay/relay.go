@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,7 +21,7 @@ const (
 	defaultMaxBatch = 250
 	maxBatchBytes   = 128 << 10 // of packet data, so that few proofs are fetched in vain
 	// A pass has up to a window of batches under way at once.
-	firstWindow, maxWindow = 4, 16
+	firstWindow, maxWindow = 8, 16
 
 	passInterval     = 200 * time.Millisecond // however fast blocks come
 	idleInterval     = 2 * time.Second        // however slowly
@@ -92,11 +93,13 @@ type relayer struct {
 	refreshed time.Time    // From's block time when the client was last known to be fresh
 	transit   atomic.Int64 // how long the last transaction took to get into a block, or a later one to fail, if that was longer
 	putOff    atomic.Bool  // the last pass found a message owed that has failed before
+	planned   time.Time    // when the pass in hand had its plan
 	window    int          // how many batches a pass may have under way
 	room      room
 	sample    sample // never taken under a budget, which is charged by what each simulation shows
 
 	vigils  map[string]*vigil // by the id of To's end; none without a patience
+	listing listing
 	spent   spentLanes
 	stuck   stuck
 	budget  Budget                        // nil for no limit
@@ -160,14 +163,20 @@ func (c *relayer) pass(ctx context.Context) (height int64, delivered int, err er
 		ctx, end = c.options.Begin(ctx, c.Direction)
 		defer end()
 	}
-	header, err := c.From.Chain.Latest(ctx)
+	header, err := c.From.Chain.Recent(ctx, passInterval)
 	if err != nil {
 		return 0, 0, err
 	}
 	pendingMsgs, unplanned := c.pendingMsgs(ctx, header)
+	defer func() {
+		if err != nil || slices.ContainsFunc(pendingMsgs, pendingMsg.closes) {
+			c.listing.drop()
+		}
+	}()
 	if len(pendingMsgs) == 0 {
 		return header.Height, 0, errors.Join(unplanned, c.refresh(ctx, header))
 	}
+	c.planned = time.Now()
 	o := c.deliver(ctx, header.Height, pendingMsgs)
 	for _, m := range o.delivered {
 		if vigil := c.vigils[m.lane.to.ID]; vigil != nil {
@@ -205,18 +214,4 @@ func (c *relayer) refresh(ctx context.Context, header *cmttypes.Header) error {
 		return nil
 	}
 	return c.UpdateClient(ctx)
-}
-
-// inParallel calls work with each number below n, a few at a time.
-func inParallel(n int, work func(i int)) {
-	var group sync.WaitGroup
-	slots := make(chan struct{}, parallelRequests)
-	for i := range n {
-		slots <- struct{}{}
-		group.Go(func() {
-			defer func() { <-slots }()
-			work(i)
-		})
-	}
-	group.Wait()
 }

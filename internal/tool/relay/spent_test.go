@@ -62,3 +62,21 @@ func TestAChannelThatIsClosedAndClearedIsNotReadInEveryPass(t *testing.T) {
 	require.Eventually(t, func() bool { return passes.Load() >= 20 }, ibcclienttest.Patience, ibcclienttest.BlockTime)
 	require.EqualValues(t, 1, reads.Load())
 }
+
+func TestChannelsAreListedInFewPassesAndANewOneIsFound(t *testing.T) {
+	t.Parallel()
+	p, _ := startOpen(t)
+	counted, listings := counting(t, p.A, "ConnectionChannels")
+	link := *p.Link
+	link.A.Chain = counted
+	var spared atomic.Bool
+	var passes atomic.Int64
+	p.Relay(&link, relay.Options{Report: func(ibcclient.Direction, int, error) { spared.CompareAndSwap(false, passes.Add(1) > 2*listings.Load()) }})
+	require.Eventually(t, spared.Load, ibcclienttest.Patience, ibcclienttest.BlockTime)
+
+	rival := p.Rival()
+	channel, err := rival.OpenTransfer(t.Context())
+	require.NoError(t, err)
+	send(t, p.A.NewAccount(), channel.A, newcomer(0), 1, never)
+	p.A.WaitCleared(channel.A)
+}

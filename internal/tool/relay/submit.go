@@ -185,10 +185,11 @@ func (c *relayer) review(trial ibcclient.Trial, batch []provenMsg) error {
 	return errPartlyRedundant
 }
 
-// likelyInTime leaves out, while To is slow, the packets that would expire on the way. One such
+// likelyInTime leaves out, while To is slow or the plan is old, the packets that would expire on the way. One such
 // sinks its whole transaction and every later one of the account, and shows it only after the wait.
 func (c *relayer) likelyInTime(ctx context.Context, batch []provenMsg) []provenMsg {
-	if c.lastTransit() <= promptTransit {
+	hasDeadline := slices.ContainsFunc(batch, func(p provenMsg) bool { return p.kind == receive })
+	if !hasDeadline || max(c.lastTransit(), time.Since(c.planned)) <= promptTransit {
 		return batch
 	}
 	cautious := slices.Clone(batch)

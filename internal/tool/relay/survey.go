@@ -31,7 +31,7 @@ func (c *relayer) pendingMsgs(ctx context.Context, header *cmttypes.Header) ([]p
 	if err != nil {
 		return nil, err
 	}
-	destination, err := c.To.Chain.Latest(ctx)
+	destination, err := c.To.Chain.Recent(ctx, passInterval)
 	if err != nil {
 		return nil, err
 	}
@@ -52,23 +52,6 @@ func (c *relayer) pendingMsgs(ctx context.Context, header *cmttypes.Header) ([]p
 	})
 	c.stuck.surveyed(backlogs, s.to)
 	return fairBatch(perLane, c.window*c.options.MaxBatch, c.window*maxBatchBytes), errors.Join(failures...)
-}
-
-// lanes lists the lanes that the options ask for.
-func (c *relayer) lanes(ctx context.Context, provable gogogrpc.ClientConn) ([]lane, error) {
-	var all []lane
-	for _, version := range protocols {
-		lanes, err := version.lanes(ctx, c.Direction, provable)
-		if err != nil {
-			return nil, err
-		}
-		all = append(all, lanes...)
-	}
-	ports, listed := c.options.Ports, map[string]int{}
-	return slices.DeleteFunc(all, func(l lane) bool {
-		listed[l.to.ID]++ // an endpoint may name one twice
-		return listed[l.to.ID] > 1 || len(ports) > 0 && !slices.Contains(ports, l.from.Port) && !slices.Contains(ports, l.to.Port)
-	}), nil
 }
 
 // keepVigils has one for each lane, if this is a relayer of last resort.
@@ -110,15 +93,21 @@ func (c *relayer) planLane(ctx context.Context, s survey, b backlog, listedBy ui
 		sought.unreceived = vigil.ripe(timeOut, b.unreceived, s.to, c.serves)
 	}
 	ofFrom, ofTo := sends{l.from, l.to, b.sentByFrom}, sends{l.to, l.from, b.sentByTo}
-	c.guessAcks(ctx, s.provable, l, ofTo, sought.received)
-	inbound, noInbound := c.fromEvents.fetch(ctx, l.from, l.sendOnFrom, sought.inbound, ofFrom.fit, &ofFrom)
-	acks, noAck := c.fromEvents.fetch(ctx, l.from, l.ackOnFrom, sought.received, ofTo.fit, nil)
-	outbound, noOutbound := c.toEvents.fetch(ctx, l.to, l.sendOnTo, sought.unreceived, ofTo.fit, &ofTo)
+	var known contents
+	var noInbound, noAck, noOutbound error
+	together(func() {
+		known.inbound, noInbound = c.fromEvents.fetch(ctx, l.from, l.sendOnFrom, sought.inbound, ofFrom.fit, &ofFrom)
+	}, func() {
+		c.guessAcks(ctx, s.provable, l, ofTo, sought.received)
+		known.acks, noAck = c.fromEvents.fetch(ctx, l.from, l.ackOnFrom, sought.received, ofTo.fit, nil)
+	}, func() {
+		known.outbound, noOutbound = c.toEvents.fetch(ctx, l.to, l.sendOnTo, sought.unreceived, ofTo.fit, &ofTo)
+	})
 	if c.fromEvents.anyFailed(l.sendOnFrom, sought.inbound) || c.fromEvents.anyFailed(l.ackOnFrom, sought.received) || c.toEvents.anyFailed(l.sendOnTo, sought.unreceived) {
 		c.putOff.Store(true)
 	}
 
-	planned := plan(b, contents{inbound, acks, outbound}, s.from, s.to)
+	planned := plan(b, known, s.from, s.to)
 	if vigil != nil {
 		planned = vigil.claim(c.failedLast(c.served(vigil.choose(planned, s.to))), s.to)
 	} else {

@@ -38,7 +38,7 @@ func (v v2) lanes(_ context.Context, d ibcclient.Direction, _ gogogrpc.ClientCon
 
 func (v2) committed(ctx context.Context, state gogogrpc.ClientConn, end ibcclient.ChannelEnd) (commitments, error) {
 	found := commitments{}
-	_, err := ibcclient.AllPages(func(page *query.PageRequest) (sequences []uint64, _ *query.PageResponse, _ error) {
+	_, err := ibcclient.AllSmallItems(func(page *query.PageRequest) (sequences []uint64, _ *query.PageResponse, _ error) {
 		response, err := channelv2.NewQueryClient(state).PacketCommitments(ctx, &channelv2.QueryPacketCommitmentsRequest{ClientId: end.ID, Pagination: page})
 		for _, commitment := range response.GetCommitments() {
 			found[commitment.Sequence], sequences = ibcclient.CommitmentOf(commitment.Data), append(sequences, commitment.Sequence)
