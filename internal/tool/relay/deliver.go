@@ -40,7 +40,7 @@ func (o outcome) and(other outcome) outcome {
 
 // deliver proves the pending messages and submits them, in as many transactions as they need. Each is sent
 // in turn as soon as its proofs are there, behind its own copy of the client updates, so that none waits for another's block.
-func (c *relayer) deliver(ctx context.Context, plannedAt int64, pendingMsgs []pendingMsg) (all outcome) {
+func (c *relayer) deliver(ctx context.Context, plannedAt int64, pendingMsgs []pendingMsg, proven func()) (all outcome) {
 	ctx, giveUp := context.WithCancel(ibcclient.WithReview(ctx, c.chargeHeaders(pendingMsgs)))
 	defer giveUp()
 	// Planning may have been slow, and a fast chain may have pruned the state that it read. Proofs
@@ -81,6 +81,7 @@ func (c *relayer) deliver(ctx context.Context, plannedAt int64, pendingMsgs []pe
 			all = all.and(o)
 		})
 	}
+	proven()
 	if sending.Wait(); len(updates) != 1 {
 		c.sample.drop()
 	}

@@ -2,6 +2,7 @@
 //
 // Each direction repeats one pass. It reads from both chains' state what is owed (a backlog), finds
 // the packets' contents in events, decides what to send (a plan), and proves and submits that.
+// In a backlog, the next pass is planned while the last one's [delivery] is still under way.
 // Only a [protocol] knows how a version of IBC writes its keys, events and messages.
 //
 // A relayer of last resort, such as a courier, sends only what others have left waiting: a [vigil] stands

@@ -11,6 +11,8 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/ibcclient"
 )
 
 func describe(pendingMsgs []pendingMsg) string {
@@ -117,4 +119,20 @@ func TestTwoBatchesFitABlockThatHasRefusedOne(t *testing.T) {
 		require.LessOrEqual(t, r.bytes()-sizeOf(header), block/2+1100)
 		require.Greater(t, r.bytes()-sizeOf(header), block/5)
 	}
+}
+
+func TestAPlanLeavesOutWhatIsUnderWayAndAllThatMustFollowIt(t *testing.T) {
+	besides := func(l, other lane, kinds ...msgKind) string {
+		var planned []pendingMsg
+		for i, kind := range kinds {
+			planned = append(planned, pendingMsg{kind: kind, lane: l, packet: packet{sequence: uint64(i + 1)}})
+		}
+		return describe((&delivery{msgs: []pendingMsg{{kind: acknowledge, lane: other, packet: packet{sequence: 1}}}}).besides(l, planned))
+	}
+	ordered, elsewhere := lane{ordered: true}, lane{to: ibcclient.ChannelEnd{ID: "channel-9"}}
+	require.Equal(t, "ack2", besides(lane{}, lane{}, acknowledge, acknowledge))
+	require.Equal(t, "recv1 ack2", besides(lane{}, lane{}, receive, acknowledge))
+	require.Empty(t, besides(ordered, ordered, acknowledge, timeOut))
+	require.Empty(t, besides(lane{fromClosed: true}, lane{}, acknowledge, confirmClose))
+	require.Equal(t, "ack1 timeout2", besides(ordered, elsewhere, acknowledge, timeOut))
 }

@@ -93,7 +93,7 @@ type relayer struct {
 	refreshed time.Time    // From's block time when the client was last known to be fresh
 	transit   atomic.Int64 // how long the last transaction took to get into a block, or a later one to fail, if that was longer
 	putOff    atomic.Bool  // the last pass found a message owed that has failed before
-	planned   time.Time    // when the pass in hand had its plan
+	underWay  *delivery    // the last pass's, if that did not wait for it
 	window    int          // how many batches a pass may have under way
 	room      room
 	sample    sample // never taken under a budget, which is charged by what each simulation shows
@@ -118,6 +118,7 @@ func newRelayer(d ibcclient.Direction, options Options, fromEvents, toEvents *ev
 }
 
 func (c *relayer) run(ctx context.Context) {
+	defer func() { c.underWay.wait() }()
 	var complained time.Time
 	for {
 		began, inTurn := time.Now(), c.awaitTurn(ctx)
@@ -140,7 +141,7 @@ func (c *relayer) run(ctx context.Context) {
 				c.leave(c.From.Chain, c.To.Chain)
 			}
 			_ = wait.For(ctx, retryInterval) // the next pass notices if ctx has ended
-		case c.options.LookEvery == 0:
+		case c.options.LookEvery == 0 && c.underWay == nil:
 			idle, cancel := context.WithTimeout(ctx, idleInterval)
 			_, _ = c.From.Chain.WaitFor(idle, height+1) // a new block or the timeout: either is a reason to look
 			cancel()
@@ -157,6 +158,7 @@ func (c *relayer) stillOwed() error {
 }
 
 // pass delivers what From's newest header can prove, as far as the window allows. It may deliver some and fail others.
+// In a backlog it reports on the last pass's messages, and leaves its own to the next.
 func (c *relayer) pass(ctx context.Context) (height int64, delivered int, err error) {
 	if c.options.Begin != nil {
 		var end context.CancelFunc
@@ -173,11 +175,17 @@ func (c *relayer) pass(ctx context.Context) (height int64, delivered int, err er
 			c.listing.drop()
 		}
 	}()
-	if len(pendingMsgs) == 0 {
+	if len(pendingMsgs) == 0 && c.underWay == nil {
 		return header.Height, 0, errors.Join(unplanned, c.refresh(ctx, header))
 	}
-	c.planned = time.Now()
-	o := c.deliver(ctx, header.Height, pendingMsgs)
+	earlier, own := c.underWay, c.dispatch(ctx, header.Height, pendingMsgs)
+	if c.underWay = nil; c.mayOutlastPass(pendingMsgs) {
+		<-own.proven
+		if c.underWay, own = own, nil; earlier == nil {
+			return header.Height, 0, unplanned
+		}
+	}
+	o := earlier.wait().and(own.wait())
 	for _, m := range o.delivered {
 		if vigil := c.vigils[m.lane.to.ID]; vigil != nil {
 			vigil.carried(m)

@@ -34,7 +34,7 @@ var errPartlyRedundant = errors.New("a rival has some of it in hand")
 
 // submit sends as many of a batch's messages as To will take, in one transaction if it can.
 func (c *relayer) submit(ctx context.Context, turn turn, updates []sdk.Msg, batch []provenMsg) (o outcome) {
-	batch = c.likelyInTime(ctx, batch)
+	batch = c.likelyInTime(ctx, batch, time.Since(turn.first))
 	var leastGas uint64
 	var delayedSince time.Time
 	for rejects := 0; rejects <= maxRejects; rejects++ {
@@ -187,9 +187,9 @@ func (c *relayer) review(trial ibcclient.Trial, batch []provenMsg) error {
 
 // likelyInTime leaves out, while To is slow or the plan is old, the packets that would expire on the way. One such
 // sinks its whole transaction and every later one of the account, and shows it only after the wait.
-func (c *relayer) likelyInTime(ctx context.Context, batch []provenMsg) []provenMsg {
+func (c *relayer) likelyInTime(ctx context.Context, batch []provenMsg, planAge time.Duration) []provenMsg {
 	hasDeadline := slices.ContainsFunc(batch, func(p provenMsg) bool { return p.kind == receive })
-	if !hasDeadline || max(c.lastTransit(), time.Since(c.planned)) <= promptTransit {
+	if !hasDeadline || max(c.lastTransit(), planAge) <= promptTransit {
 		return batch
 	}
 	cautious := slices.Clone(batch)

@@ -107,7 +107,7 @@ func (c *relayer) planLane(ctx context.Context, s survey, b backlog, listedBy ui
 		c.putOff.Store(true)
 	}
 
-	planned := plan(b, known, s.from, s.to)
+	planned := c.underWay.besides(l, plan(b, known, s.from, s.to))
 	if vigil != nil {
 		planned = vigil.claim(c.failedLast(c.served(vigil.choose(planned, s.to))), s.to)
 	} else {

@@ -1,6 +1,9 @@
 package relay
 
-import "sync"
+import (
+	"sync"
+	"time"
+)
 
 // turn is a batch's place in its pass. An account signs one transaction at a time, so batches must queue somewhere.
 // If they queued for the account, the wait would look like the destination's slowness, and an urgent
@@ -9,17 +12,19 @@ type turn struct {
 	begun <-chan struct{}
 	ended <-chan struct{}
 	end   func() // lets the next batch go ahead
+
+	first time.Time // when the pass's first turn began
 }
 
 func firstTurn() turn {
 	now := make(chan struct{})
 	close(now)
-	return turnFrom(now)
+	return turnFrom(now, time.Now())
 }
 
-func (t turn) next() turn { return turnFrom(t.ended) }
+func (t turn) next() turn { return turnFrom(t.ended, t.first) }
 
-func turnFrom(begun <-chan struct{}) turn {
+func turnFrom(begun <-chan struct{}, first time.Time) turn {
 	ended := make(chan struct{})
-	return turn{begun, ended, sync.OnceFunc(func() { close(ended) })}
+	return turn{begun, ended, sync.OnceFunc(func() { close(ended) }), first}
 }
