@@ -417,6 +417,7 @@ The bugs that are open are in [the README](../README.md#known-issues), each with
 - [Two cores, again](two-cores-again.md)
 - [Compact blocks, and the rest of what CUBIC needs](compact-blocks.md)
 - [The queue, against what blocks commit](the-queue-in-blocks.md)
+- [A backlog in an archive](a-backlog-in-an-archive.md)
 
 ## Bugs
 

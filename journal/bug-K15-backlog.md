@@ -32,3 +32,14 @@ At 832b862c the scenario passed its one run on 5 cores, so the mark failed `make
 **The mark and the row are gone,** since [the long checks for 0.4.0](the-long-checks-for-0.4.0.md). Every failure on five cores came before the relayer and the rehearsal were mended. Since then the scenario has passed there at 3efb17a6, 832b862c and 7b312950.
 The test is now an ordinary one, with the same cores and limits. The stock chain's lock still bounds the pace, so a larger backlog or slower cores would outlast two minutes.
 One run at a5f6d7c8 did, with 2.6 cores of a crowded machine. [K5](bug-K5-few-cores.md)'s row now speaks for that too.
+
+## Again, on 16 machines
+
+**Found by** an internal review. A relayer woke to 10,881 packets and took 148 s over them, and 412 with over a minute to spare were refunded.
+
+**Cause.** The relayer sought packets by height, which a node that has pruned its blocks cannot answer. It spent ten seconds on each such attempt, and then found 200 packets.
+
+**Fix.** It finds that out with one search, and then seeks them all by sequence. [Another entry](a-backlog-in-an-archive.md) has the figures, the smaller changes, and what they cost.
+
+**Tests.** `TestOnePassFindsAWholeBacklogInAnArchive` and `TestABacklogInAnArchiveTakesOneSearchForEachPacketAndFullTransactions` count calls and transactions, and failed before.
+`TestABatchsProofsTakeTwoRoundTripsToADistantEndpoint` counts round trips on a clock of its own.
