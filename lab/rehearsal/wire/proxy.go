@@ -102,7 +102,7 @@ func (n *Network) take(ctx context.Context, sender string, from net.Conn, segmen
 	buffer := make([]byte, segmentBytes)
 	for busy := false; ; {
 		data, ends, err := read(from, buffer, busy)
-		due := dueAfter(n.conditions.Load().delay(sender))
+		due := time.Now().Add(n.conditions.Load().delay(sender))
 		for busy = len(data) >= segmentBytes; len(data) > 0; {
 			s := segment{data: data[:min(len(data), segmentBytes)], due: due}
 			if data = data[len(s.data):]; len(data) == 0 {
@@ -118,17 +118,6 @@ func (n *Network) take(ctx context.Context, sender string, from net.Conn, segmen
 			return
 		}
 	}
-}
-
-var epoch = time.Now()
-
-// dueAfter rounds a long delay up to a tick that all proxies share, so that one waking serves them all.
-func dueAfter(delay time.Duration) time.Time {
-	const tick, longDelay = 2 * time.Millisecond, 40 * time.Millisecond
-	if delay < longDelay {
-		return time.Now().Add(delay)
-	}
-	return epoch.Add((time.Since(epoch) + delay + tick).Truncate(tick))
 }
 
 // read returns bytes that are the caller's to keep, and the bulk that they lie in, if any.
