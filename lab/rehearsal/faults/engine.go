@@ -119,6 +119,10 @@ func (e *Engine) Run(ctx context.Context, height int64) {
 	}
 
 	const precision = 20 * time.Millisecond // of triggers by the clock; a new height wakes us at once
+	var clock <-chan time.Time              // only the first host goes by it
+	if e.First {
+		clock = time.Tick(precision)
+	}
 	for {
 		for i, f := range e.Faults {
 			if e.state(i).begun || len(heard[i]) == 0 && !e.sees(f) {
@@ -139,7 +143,7 @@ func (e *Engine) Run(ctx context.Context, height int64) {
 		case <-ctx.Done():
 			return
 		case <-e.lookout.news:
-		case <-time.After(precision):
+		case <-clock:
 		}
 	}
 }

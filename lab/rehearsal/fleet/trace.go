@@ -18,6 +18,8 @@ import (
 const (
 	// One node is looked at so often on average, however many the host has. The pauses vary, so as not to keep step with blocks.
 	lookEvery = 40 * time.Millisecond
+	// eachAtMostEvery spares a node that has a small machine to itself. A minute still has 300 looks at it.
+	eachAtMostEvery = 200 * time.Millisecond
 	// activityEvery is short beside the time that a node takes to join.
 	activityEvery = 2 * time.Second
 )
@@ -53,8 +55,8 @@ func (f *Fleet) SampleActivity(ctx context.Context) error {
 	if !f.Scenario.Trace || len(nodes) == 0 {
 		return nil
 	}
-	stretches := make([]stretch, len(nodes))
-	for i := 0; wait.Sleep(ctx, rand.N(2*lookEvery)); i = (i + 1) % len(nodes) {
+	stretches, every := make([]stretch, len(nodes)), max(lookEvery, eachAtMostEvery/time.Duration(len(nodes)))
+	for i := 0; wait.Sleep(ctx, rand.N(2*every)); i = (i + 1) % len(nodes) {
 		stretches[i] = f.look(nodes[i], stretches[i])
 	}
 	return nil
