@@ -53,6 +53,39 @@ func (a *auditor) yesIsKept() {
 	}
 }
 
+// yesFollowsTheCommit goes by the times that validators signed, since an observer may see a block late.
+func (a *auditor) yesFollowsTheCommit() {
+	if !a.Manifest.YesWaits || a.uses("skew") {
+		return
+	}
+	slack := 20*time.Millisecond + a.ClockSlack()
+	for _, payment := range a.AllPayments() {
+		for _, hash := range payment.Hashes {
+			yes, blocks := a.Sendings(hash).Yes, a.Inclusions(hash)
+			if payment.Chain != a.Main || yes == nil || len(blocks) == 0 {
+				continue
+			}
+			early := a.committedNoSoonerThan(blocks[0].Height).Sub(yes.At)
+			if early > slack && !a.mayHaveLied(yes.Node) && !a.mayBeStock(yes.Node) && !a.disksWereLost(yes.At) {
+				a.failf("%s got code 0 from %s at least %d ms before its block, %d, was committed", payment, nodeName(yes.Node), early.Milliseconds(), blocks[0].Height)
+			}
+		}
+	}
+}
+
+// committedNoSoonerThan rests on a block's time being the median of a quorum's precommits for its parent. Over half of
+// those are in any other quorum of that round. After a first round, some node may have had the commit of an earlier one.
+func (a *auditor) committedNoSoonerThan(height int64) time.Time {
+	if next := a.Main.Block(height + 1); next != nil && next.Body != nil && next.Body.LastCommit != nil && next.Body.LastCommit.Round == 0 {
+		return next.Time
+	}
+	return a.Main.Block(height).Time
+}
+
+func (a *auditor) uses(verbs ...string) bool {
+	return slices.ContainsFunc(a.Faults, func(fault *history.Fault) bool { return slices.Contains(verbs, fault.Do) })
+}
+
 // mayBeStock is true of the gateway if any node of the chain is.
 func (a *auditor) mayBeStock(giver string) bool {
 	return slices.ContainsFunc(a.Manifest.Nodes, func(node record.Node) bool {

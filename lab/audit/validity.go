@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
 	cmttime "github.com/cometbft/cometbft/types/time"
 
 	"example.org/changeover/lab/audit/history"
+	"example.org/changeover/lab/audit/record"
 	"example.org/changeover/lab/audit/verify"
 )
 
@@ -40,6 +43,26 @@ func (a *auditor) blocksAreValid() {
 				}
 			}
 		}
+	}
+}
+
+// proposalsAreValid finds what costs only rounds, and so shows in no block. A log does not name the
+// proposer, so this needs every one to be honest, and to have its disk and its clock.
+func (a *auditor) proposalsAreValid() {
+	if a.uses("lie", "equivocate", "corrupt", "skew") {
+		return
+	}
+	refusals := map[string]int{}
+	for _, e := range a.Marks {
+		if e.Mark.Kind != record.ProposalRefused || a.IsStock(e.Mark.Who) {
+			continue
+		}
+		if refusals[e.Mark.Who]++; refusals[e.Mark.Who] == 2 {
+			a.failf("%s refused honest validators' proposals as invalid: %s", e.Mark.Who, e.Mark.Note)
+		}
+	}
+	if slices.Contains(slices.Collect(maps.Values(refusals)), 1) {
+		a.caveatf("A node refused one proposal as invalid, which was not held against the proposer.")
 	}
 }
 

@@ -21,6 +21,7 @@ import (
 type manifest struct {
 	*site.Site
 	consumers func() []string // that the plans have named so far
+	rival     bool            // changes the set, in place of our module
 	mu        sync.Mutex
 }
 
@@ -39,6 +40,7 @@ func (w *manifest) write() error {
 	}
 	m := &record.Manifest{
 		Receipts:       true,
+		YesWaits:       s.Daemon == nil && !w.rival, // a team may have set broadcast-waits-for
 		Name:           s.Name,
 		Seed:           s.Seed,
 		Expect:         string(s.Expect),

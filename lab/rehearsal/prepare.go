@@ -131,7 +131,7 @@ func (n *Network) assemble(options Options, binaries programs.Binaries, traps ma
 	if c.uploads, err = uploads.New(c.chains, c.governance); err != nil {
 		return err
 	}
-	c.manifest = &manifest{Site: at, consumers: c.governance.Consumers}
+	c.manifest = &manifest{Site: at, consumers: c.governance.Consumers, rival: options.Rival != nil}
 
 	sh.faults = faults.New(faults.Config{
 		Faults: at.Scenario.Faults, Layout: at.Layout, Host: at.Host.Name, First: at.First(),

@@ -192,18 +192,19 @@ type MarkKind string
 
 // The moments of a run.
 const (
-	LoadBegan    MarkKind = "load_began"
-	LoadEnded    MarkKind = "load_ended"    // nothing is due after this
-	LoadClosed   MarkKind = "load_closed"   // a load client has made its last payment due; Who is set
-	PlanApproved MarkKind = "plan_approved" // one for each leg of the route; Height is set
-	PlanRenewed  MarkKind = "plan_renewed"  // the latest leg's plan was cancelled, and has been approved again; Height is set
-	RelayerSlept MarkKind = "relayer_slept" // Who and Height are set
-	RelayerWoke  MarkKind = "relayer_woke"  // Who and Height are set
-	Ejected      MarkKind = "ejected"       // a load client's gateway took a node out of service; Who is set
-	DrainEnded   MarkKind = "drain_ended"
-	SurveyOpened MarkKind = "survey_opened" // the first entry of a survey's file; Who is set
-	SurveyClosed MarkKind = "survey_closed" // its last; Who is set
-	RunFailed    MarkKind = "run_failed"    // the run could not be carried through; Note says why
+	LoadBegan       MarkKind = "load_began"
+	LoadEnded       MarkKind = "load_ended"       // nothing is due after this
+	LoadClosed      MarkKind = "load_closed"      // a load client has made its last payment due; Who is set
+	PlanApproved    MarkKind = "plan_approved"    // one for each leg of the route; Height is set
+	PlanRenewed     MarkKind = "plan_renewed"     // the latest leg's plan was cancelled, and has been approved again; Height is set
+	RelayerSlept    MarkKind = "relayer_slept"    // Who and Height are set
+	RelayerWoke     MarkKind = "relayer_woke"     // Who and Height are set
+	ProposalRefused MarkKind = "proposal_refused" // one of the first few that a node's log calls invalid; Who is the node, and Note the line
+	Ejected         MarkKind = "ejected"          // a load client's gateway took a node out of service; Who is set
+	DrainEnded      MarkKind = "drain_ended"
+	SurveyOpened    MarkKind = "survey_opened" // the first entry of a survey's file; Who is set
+	SurveyClosed    MarkKind = "survey_closed" // its last; Who is set
+	RunFailed       MarkKind = "run_failed"    // the run could not be carried through; Note says why
 )
 
 // A Mark is a moment of the run.

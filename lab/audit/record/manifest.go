@@ -44,8 +44,9 @@ type Manifest struct {
 	Route       []Leg          `json:"route"`
 	Nodes       []Node         `json:"nodes"`
 	Relayers    []Relayer      `json:"relayers"`
-	Receipts    bool           `json:"receipts,omitempty"` // standard nodes promise to keep code 0, as none of version 0.1.0 did
-	Rescue      bool           `json:"rescue,omitempty"`   // couriers carry the packets that relayers leave waiting
+	Receipts    bool           `json:"receipts,omitempty"`  // standard nodes promise to keep code 0, as none of version 0.1.0 did
+	YesWaits    bool           `json:"yes_waits,omitempty"` // our nodes give code 0 only for what is committed, as they have since version 0.4.0
+	Rescue      bool           `json:"rescue,omitempty"`    // couriers carry the packets that relayers leave waiting
 	LoadClients []string       `json:"load_clients,omitempty"`
 	Gateway     string         `json:"gateway,omitempty"` // what it does with a node that it ejects, as in the scenario
 	Lanes       int            `json:"lanes,omitempty"`   // of the chain's public gateway

@@ -19,6 +19,7 @@ func (f *Fleet) RecordEnd() error {
 		f.recordUsage(p)
 		f.recordLastSigned(p)
 		f.recordPanics(p)
+		f.recordRefusals(p)
 		f.recordTrace(p)
 	}
 	return f.writeTails()
@@ -27,6 +28,15 @@ func (f *Fleet) RecordEnd() error {
 func (f *Fleet) recordPanics(p *layout.Process) {
 	if first, count := f.supervisor.Panics(p.Name); count > 0 {
 		f.Record.Write(record.Entry{Chain: p.Chain, Node: p.Name, Panics: &record.Panics{Count: count, First: first}})
+	}
+}
+
+func (f *Fleet) recordRefusals(p *layout.Process) {
+	if !p.IsNode() || p.Chain != f.Layout.Chain.ID {
+		return
+	}
+	for _, line := range f.supervisor.Refusals(p.Name) {
+		f.Record.Write(record.Entry{Chain: p.Chain, Mark: &record.Mark{Kind: record.ProposalRefused, Who: p.Name, Note: line}})
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"iter"
 	"os"
 	"slices"
 
@@ -38,17 +39,30 @@ func (s *Supervisor) Panics(name string) (first []string, count int) {
 }
 
 func findPanics(log io.Reader) (first []string, count int) {
-	lines := bufio.NewReaderSize(log, 64<<10)
-	for begins := true; ; {
-		line, err := lines.ReadSlice('\n')
-		if line = line[:min(len(line), lineRead)]; begins && tellsOfPanic(line) {
-			if count++; count <= panicsKept || record.IsFatal(string(line)) && !slices.ContainsFunc(first, record.IsFatal) {
-				line, _, _ = bytes.Cut(line, []byte(" stack="))
-				first = append(first, string(bytes.TrimSpace(line)))
-			}
+	for line := range linesOf(log) {
+		if !tellsOfPanic(line) {
+			continue
 		}
-		if begins = err == nil; err != nil && !errors.Is(err, bufio.ErrBufferFull) {
-			return first, count
+		if count++; count <= panicsKept || record.IsFatal(string(line)) && !slices.ContainsFunc(first, record.IsFatal) {
+			line, _, _ = bytes.Cut(line, []byte(" stack="))
+			first = append(first, string(bytes.TrimSpace(line)))
+		}
+	}
+	return first, count
+}
+
+// linesOf gives the beginning of each line, which is good only until the next.
+func linesOf(log io.Reader) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		lines := bufio.NewReaderSize(log, 64<<10)
+		for begins := true; ; {
+			line, err := lines.ReadSlice('\n')
+			if begins && !yield(line[:min(len(line), lineRead)]) {
+				return
+			}
+			if begins = err == nil; err != nil && !errors.Is(err, bufio.ErrBufferFull) {
+				return
+			}
 		}
 	}
 }
