@@ -418,6 +418,7 @@ The bugs that are open are in [the README](../README.md#known-issues), each with
 - [Compact blocks, and the rest of what CUBIC needs](compact-blocks.md)
 - [The queue, against what blocks commit](the-queue-in-blocks.md)
 - [A backlog in an archive](a-backlog-in-an-archive.md)
+- [The lab's own cost on a validator's machine](the-labs-own-cost.md)
 
 ## Bugs
 
@@ -1289,3 +1290,4 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [B195. A peer's votes could wait for the pool's disk](bug-B195-votes-waited-for-the-pools-disk.md)
 - [B225. Tests that took one order of events for the only one](bug-B225-tests-that-assumed-an-order.md)
 - [B235. A fault that was aimed at the handoff struck an arming that was withdrawn](bug-B235-a-fault-struck-an-arming-that-was-withdrawn.md)
+- [B236. The audit passed an early code 0, and honest proposals that were invalid](bug-B236-the-audit-missed-an-early-yes-and-invalid-proposals.md)
