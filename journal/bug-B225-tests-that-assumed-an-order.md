@@ -15,3 +15,14 @@
 | Mended, with the claim put off | 12 | 0 |
 
 **Fix.** The test requires the payment's block from a search that ends there. For a search with no end, it finds the last such block in `block_results`, and requires that one.
+
+## How the others were found
+
+A build of `node`'s tests, which is not kept, disturbed them in three ways. It paused each node at random for up to 0.6 s, it put off each claim to a lease by up to 3 s, and after half of its waits the test slept for up to 1.5 s while the chain went on.
+The last found the most. With blocks of 50 ms, a test that says "at height 4" has about 0.3 s before the first snapshot, at height 10.
+
+| Test | What it took for granted | Fix |
+|---|---|---|
+| `TestCommandsRefuseTheDamagedDataOfAStoppedNode` | That its node takes no snapshot. It said so in `app.toml`, but the tests' flag overrides that, so it passed only if the node stopped below height 10. | It sets the flag. So does `TestNoStateIsExportedThatIsBehindCondemnedOrRefuted`, which had the same line. |
+| `TestWhatIsSyncedHasItsNameSyncedToo` | The same. After a snapshot, the second start makes a table in the snapshots' list, which the SDK opens by itself. The test left out that database's journals, and not its tables. | It leaves out both. Snapshots can be made again, and a start drops them if their list is damaged. |
+| `TestAnOutgoingStockValidatorStaysUntilTheNewSetHasItsLastBlock` | That it would freeze the heir in the one second between the swap and L. | The old validator waits in the swap's block until the heir is frozen. |

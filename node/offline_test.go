@@ -55,7 +55,8 @@ func TestAModulesCommandIsNotTakenForOneThatOpensTheData(t *testing.T) {
 
 func TestCommandsRefuseTheDamagedDataOfAStoppedNode(t *testing.T) {
 	source := newNetwork(t, 1, 0)[0]
-	require.NoError(t, os.WriteFile(source.path("config", "app.toml"), []byte(unprunedIAVL+"[state-sync]\nsnapshot-interval = 0\n"), 0o600))
+	require.NoError(t, os.WriteFile(source.path("config", "app.toml"), []byte(unprunedIAVL), 0o600))
+	source.snapshotEvery = 1000 * snapshotEvery
 	start(source)
 	source.awaitReady(4)
 	source.stop()

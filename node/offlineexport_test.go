@@ -20,8 +20,8 @@ func TestNoStateIsExportedThatIsBehindCondemnedOrRefuted(t *testing.T) {
 	for _, kind := range []string{"iavl", "chunked"} {
 		t.Run(kind, func(t *testing.T) {
 			p := newNetwork(t, 1, 0)[0]
-			settings := strings.Replace(unprunedIAVL, "iavl", kind, 1) + "[state-sync]\nsnapshot-interval = 0\n"
-			require.NoError(t, os.WriteFile(p.path("config", "app.toml"), []byte(settings), 0o600))
+			require.NoError(t, os.WriteFile(p.path("config", "app.toml"), []byte(strings.Replace(unprunedIAVL, "iavl", kind, 1)), 0o600))
+			p.snapshotEvery = 1000 * snapshotEvery
 			start(p)
 			p.awaitReady(5)
 			p.stop()

@@ -381,7 +381,8 @@ func TestWhatIsSyncedHasItsNameSyncedToo(t *testing.T) {
 			case base == "wal" && hasSigned: // it has been, and the next is not signed yet
 				relied, _ = fs.Glob(os.DirFS(disk.home), "config/prevoted/*")
 				relied = append(relied, name, "data/priv_validator_state.json", "config/last_signatures.json")
-			case filepath.Ext(base) == ".log" && !strings.Contains(name, "snapshots"), filepath.Ext(base) == ".ldb":
+			case strings.HasPrefix(name, "data/snapshots/"): // the SDK opens their list by itself, and a start drops them if that is damaged
+			case filepath.Ext(base) == ".log", filepath.Ext(base) == ".ldb":
 				relied = []string{name}
 			}
 			for _, name := range relied {

@@ -50,6 +50,17 @@ func init() {
 	}
 }
 
+// duringTheSwap does something while a pausingStockDaemon waits, and then lets it go on.
+func (p *process) duringTheSwap(do func()) (handoff int64) {
+	p.t.Helper()
+	p.await("swap the sets", func() bool { return exists(p.path(heldAtSwap)) })
+	do()
+	require.NoError(p.t, os.Remove(p.path(heldAtSwap)))
+	p.kind = sendingDaemon // and so it may stop as the SDK's start does
+	p.await("commit the swap", func() bool { return p.changeoverStatus().Changeover.Phase.Swapped() })
+	return p.changeoverStatus().Changeover.HandoffHeight
+}
+
 // The old set signs nothing after that block. If its disks were then lost, no node could go on from it, nor make another.
 func TestStockValidatorsDoNotCommitTheHandoffBlockWhileNoNewNodeHasIt(t *testing.T) {
 	nodes := newNetwork(t, 1, 1)
@@ -61,11 +72,7 @@ func TestStockValidatorsDoNotCommitTheHandoffBlockWhileNoNewNodeHasIt(t *testing
 	old.kind, heir.kind = pausingStockDaemon, sendingDaemon
 	old.config.Consensus.TimeoutCommit = 500 * time.Millisecond // or on a busy host it outruns the heir, and the gate rightly stays shut
 	start(nodes...)
-	old.await("swap the sets", func() bool { return exists(old.path(heldAtSwap)) })
-	heir.kill()
-	require.NoError(t, os.Remove(old.path(heldAtSwap)))
-	old.await("commit the swap", func() bool { return old.changeoverStatus().Changeover.Phase.Swapped() })
-	handoff := old.changeoverStatus().Changeover.HandoffHeight
+	handoff := old.duringTheSwap(heir.kill)
 
 	require.Never(t, func() bool { return old.height() >= handoff }, patience/2, 50*time.Millisecond, "the handoff block is on the old disk alone")
 }

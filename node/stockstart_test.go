@@ -155,11 +155,9 @@ func TestAnOutgoingStockValidatorStaysUntilTheNewSetHasItsLastBlock(t *testing.T
 	old, heir := nodes[0], nodes[1]
 	beginWithAPlan(t, nodes, 1, []types.ListedValidator{heir.listing(10)}, types.Rules{})
 	stockStart(nodes...)
-	old.config.Consensus.TimeoutCommit = time.Second
+	old.kind, old.config.Consensus.TimeoutCommit = pausingStockDaemon, time.Second
 	start(nodes...)
-	old.await("swap the sets", func() bool { return old.changeoverStatus().Changeover.Phase.Swapped() })
-	heir.signal(syscall.SIGSTOP)
-	handoff := old.changeoverStatus().Changeover.HandoffHeight
+	handoff := old.duringTheSwap(func() { heir.signal(syscall.SIGSTOP) })
 	old.awaitHeight(handoff)
 	old.signal(syscall.SIGTERM)
 	old.awaitLog("Staying until the new set has committed a block")
