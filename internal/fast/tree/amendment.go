@@ -3,7 +3,7 @@ package tree
 import "bytes"
 
 // Most writes give a new value to a key that exists, which leaves the tree's shape alone. Such a write makes no nodes within a data chunk.
-// It makes an amendment: a stub for the whole chunk, with the paths that have been written. All else is as in a chunk on the disk.
+// It makes an amendment: a stub for the whole chunk, with the paths that have been written. All else is as in a chunk on the disk, or a folded one.
 type amendment struct {
 	stub    *node
 	place   place
@@ -17,6 +17,13 @@ const (
 	largestRevisedBytes = 128 << 10
 	amendmentBytes      = 80 + nodeBytes
 )
+
+// newAmendment returns one with no paths yet, and with n's shape.
+func newAmendment(n *node, hash Hash, of *loan, version int64) *amendment {
+	a := &amendment{stub: &node{hash: hash, hashed: true, keyless: true, height: n.height, size: n.size}, of: of, version: version}
+	a.place.amendment, a.stub.place.unshared = a, &a.place
+	return a
+}
 
 func (a *amendment) ownBytes() int64 { return amendmentBytes + int64(cap(a.paths)) }
 
@@ -61,7 +68,7 @@ func (e *editor) amendAt(n *node, at *place, edits []Edit, updated []bool) (*nod
 		}
 		leaf, found := s.find(edit.Key)
 		if !found && chunk == nil {
-			if chunk, err = e.chunks.look(&of.address, of.outline); err != nil {
+			if chunk, err = e.chunks.lookOver(&of.address, of.outline, cutChecksum(of.base)); err != nil {
 				return nil, err
 			}
 			if err := chunk.prepare(); err != nil {
@@ -86,9 +93,8 @@ func (e *editor) amendAt(n *node, at *place, edits []Edit, updated []bool) (*nod
 		return n, nil
 	}
 
-	a := &amendment{stub: &node{hash: s.seal(0), hashed: true, keyless: true, height: n.height, size: n.size}, of: of, version: e.version}
-	a.paths, a.place.amendment = bytes.Clone(s.pack()), a
-	a.stub.place.unshared = &a.place
+	a := newAmendment(n, s.seal(0), of, e.version)
+	a.paths = bytes.Clone(s.pack())
 	if e.cost.grown += a.ownBytes(); at.amendment != nil {
 		e.cost.grown -= at.amendment.ownBytes()
 		if at.amendment.version != e.version { // or else no version has it
@@ -117,9 +123,12 @@ func (e *editor) resume(at *place) (_ paths, _ *loan, stale int64, isNew bool) {
 
 // page is for all that needs more than a key's value: a proof, an iterator, or a change of shape.
 func (a *amendment) page(load func(address) (*page, error)) (*page, error) {
-	saved, err := load(a.of.address)
+	saved, err := a.of.page(load)
 	if err != nil {
 		return nil, err
+	}
+	if a.paths == nil {
+		return &page{body: saved.body}, nil
 	}
 	s, err := a.paths.unpack()
 	if err != nil {

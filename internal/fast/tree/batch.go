@@ -19,26 +19,36 @@ const editsPerFork = 64
 // A new value for a key that exists leaves the tree's shape alone, and renews the nodes above its leaf, whichever those are
 // by then. So it can change places with the edits of other keys, and all such are made first, side by side.
 func (e *editor) write(root *node, edits []Edit, made func(edit Edit, changed bool) error) (_ *node, err error) {
+	isBatch := len(edits) > 1
+	e.opened = opened{}
 	for len(edits) > 0 {
 		sorted := edits[:ascending(edits)]
 		updated := make([]bool, len(sorted))
 		if root != nil && len(sorted) > 1 {
+			before := e.opened
 			if root, err = e.update(root, sorted, updated, false); err != nil {
 				return nil, err
 			}
+			e.opened = before // what it has hashed is not folded
 		}
 		for i, edit := range sorted {
-			changed := updated[i]
+			changed, before := updated[i], e.opened
 			if !changed {
 				if root, changed, err = e.edit(root, edit.Key, edit.Value); err != nil {
 					return nil, err
 				}
+			}
+			if !changed { // so what it has opened stays so
+				e.opened = before
 			}
 			if err := made(edit, changed); err != nil {
 				return nil, err
 			}
 		}
 		edits = edits[len(sorted):]
+	}
+	if isBatch {
+		e.fold(root)
 	}
 	return root, nil
 }

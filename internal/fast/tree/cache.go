@@ -165,6 +165,9 @@ func (c *cache) remove(l label) {
 }
 
 func (c *cache) removeForms(at *address, forms ...form) {
+	if at.length == 0 { // it is folded, and on no disk
+		return
+	}
 	for _, f := range forms {
 		c.remove(at.as(f))
 	}

@@ -8,6 +8,7 @@ type editor struct {
 	chunks  *chunks
 	version int64
 	cost    memoryCost
+	opened  opened
 	run     func(work func()) // does the work of each goroutine that is started
 }
 
@@ -65,7 +66,8 @@ func (e *editor) setAtLeaf(old, leaf *node) *node {
 		e.cost.replaced += nodeBytes + int64(old.dataLength)
 		return leaf
 	}
-	e.cost.grown += 2*nodeBytes + int64(leaf.dataLength)
+	grown := 2*nodeBytes + int64(leaf.dataLength)
+	e.cost.grown, e.opened.nodes = e.cost.grown+grown, e.opened.nodes+grown
 	switch {
 	case old == nil:
 		return leaf
@@ -190,15 +192,18 @@ func (e *editor) expand(n *node, at *place) error {
 		return err
 	}
 	left, right := p.node(at.slot+1), p.node(p.slots[at.slot].right)
-	e.cost.grown += 2*(nodeBytes+placeBytes) + int64(left.dataLength) + int64(right.dataLength) + int64(len(p.separator(at.slot)))
+	grown := 2*(nodeBytes+placeBytes) + int64(left.dataLength) + int64(right.dataLength) + int64(len(p.separator(at.slot)))
 	if p.isIndex() && p.slots[at.slot+1].right == 0 {
-		e.cost.grown += 2 * addressBytes
+		grown += 2 * addressBytes
 	}
-	if at.amendment != nil {
-		e.cost.grown += p.memoryBytes()
-		e.chunks.cache.removeForms(&at.amendment.of.address, asBase, asExcerpt, asPage)
+	if a := at.amendment; a != nil {
+		grown, e.opened.amendments = grown+p.memoryBytes(), e.opened.amendments+a.ownBytes()+int64(cap(a.of.base))
+		e.chunks.cache.removeForms(&a.of.address, asBase, asExcerpt, asPage)
 	} else if at.slot == 0 && at.chunk != nil && !p.isIndex() {
 		e.chunks.cache.removeForms(at.chunk, asBase, asExcerpt) // only its page is read from now on
+	}
+	if e.cost.grown += grown; !p.isIndex() {
+		e.opened.nodes += grown
 	}
 
 	e.chunks.relinking.Lock()

@@ -85,16 +85,22 @@ type reading struct {
 var readings = sync.Pool{New: func() any { return &reading{page: page{body: &body{}}} }}
 
 // look takes the chunk's outline if that is at hand.
-func (c *chunks) look(at *address, known outline) (_ *reading, err error) {
+func (c *chunks) look(at *address, known outline) (*reading, error) {
+	return c.lookOver(at, known, nil)
+}
+
+// lookOver also takes its base, if that is only in memory.
+func (c *chunks) lookOver(at *address, known outline, base []byte) (_ *reading, err error) {
 	_, _, patch := known.parts()
 	if known == nil && at.isPatch() {
 		if patch, err = c.read(at.extent); err != nil {
 			return nil, err
 		}
 	}
-	base, err := c.base(at)
-	if err != nil {
-		return nil, err
+	if base == nil {
+		if base, err = c.base(at); err != nil {
+			return nil, err
+		}
 	}
 	r := readings.Get().(*reading)
 	r.at, r.patch, r.outline, r.revisions = at, patch, known, revisions{}
@@ -122,7 +128,7 @@ func (r *reading) release() {
 // prepare comes before any hash is asked for.
 func (r *reading) prepare() error {
 	r.groupSlots = slotSet{}
-	var groups, leaves slotSet
+	var groups slotSet
 	var derived []byte
 	for i := range r.groups {
 		if groups.add(i); len(r.groupHashes) == 0 { // an earlier release kept none
@@ -139,17 +145,26 @@ func (r *reading) prepare() error {
 	if r.outline != nil {
 		return nil
 	}
-	for i, s := range r.slots {
+	r.outline = r.outlineWith(r.groupHashes, r.patch)
+	return nil
+}
+
+// outlineWith takes a nil patch for a chunk that is whole.
+func (p *page) outlineWith(groupHashes, patch []byte) outline {
+	var groups, leaves slotSet
+	for i := range p.groups {
+		groups.add(i)
+	}
+	for i, s := range p.slots {
 		if s.height == 0 {
 			leaves.add(uint16(i))
 		}
 	}
-	r.outline = groups.appendTo(leaves.appendTo(make([]byte, 0, 64+max(len(r.patch), len(r.groupHashes)))))
-	if r.patch == nil {
-		r.outline = new(slotSet).appendTo(appendField(r.outline, r.groupHashes))
+	o := groups.appendTo(leaves.appendTo(make([]byte, 0, 64+max(len(patch), len(groupHashes)))))
+	if patch == nil {
+		o = new(slotSet).appendTo(appendField(o, groupHashes))
 	}
-	r.outline = appendChecksum(append(r.outline, r.patch...))
-	return nil
+	return appendChecksum(append(o, patch...))
 }
 
 // claimedHash takes the disk's word for the groups'.
@@ -168,17 +183,17 @@ func (r *reading) claimedHash(i uint16) Hash {
 // getSaved returns a key's value in a data chunk, or nil.
 func (c *chunks) getSaved(at *address, key []byte) ([]byte, error) {
 	if !at.isPatch() { // so it has no paths, and needs no outline
-		return c.lookUp(at, nil, key)
+		return c.lookUp(at, nil, nil, key)
 	}
 	lately, outline := c.excerpt(at)
 	if value := lately.get(key); value != nil {
 		return value, nil
 	}
-	return c.lookUp(at, outline, key)
+	return c.lookUp(at, outline, nil, key)
 }
 
-func (c *chunks) lookUp(at *address, known outline, key []byte) ([]byte, error) {
-	r, err := c.look(at, known)
+func (c *chunks) lookUp(at *address, known outline, base, key []byte) ([]byte, error) {
+	r, err := c.lookOver(at, known, base)
 	if err != nil {
 		return nil, err
 	}

@@ -7,7 +7,7 @@ import (
 	"weak"
 )
 
-// A loan is a chunk on the disk on which a line of amendments rests.
+// A loan is a chunk on the disk on which a line of amendments rests, or one that has been folded.
 //
 // A checkpoint points the stubs of its own version at its own chunks, and those of earlier checkpoints may then be freed. It cannot
 // do that for amendments that were made while it was being written. So it keeps their loans alive, though it does not have those chunks.
@@ -16,6 +16,7 @@ type loan struct {
 	// successor is what a checkpoint made of one of them. The next amendment rests on that, so even a chunk that is written to in every block moves on.
 	successor atomic.Pointer[successor]
 	outline   outline
+	base      []byte // and its checksum, if the chunk is only in memory
 	address
 	lists []*[]stretch // that name it, and must last as long; only the checkpointer uses this
 }
@@ -26,7 +27,7 @@ type successor struct {
 	stale   int64 // paths that are no newer are not worth keeping
 }
 
-func (l *loan) memoryBytes() int64 { return 176 + int64(cap(l.outline)) }
+func (l *loan) memoryBytes() int64 { return 208 + int64(cap(l.outline)+cap(l.base)) }
 
 // loans are those that the store's own versions have taken, and that no checkpoint has ended yet. A version that is
 // replayed for a query needs none listed: it rests on one checkpoint, and ends with that.
@@ -55,7 +56,9 @@ func (l *loans) outlasting(version int64) weak.Pointer[[]stretch] {
 	l.taking.Unlock()
 	all, lent := slices.DeleteFunc(all, func(one *loan) bool { return one.until.Load() <= version }), new([]stretch)
 	for _, one := range all {
-		*lent, one.lists = one.appendTo(*lent), append(one.lists, lent)
+		if one.lists = append(one.lists, lent); one.base == nil {
+			*lent = one.appendTo(*lent)
+		}
 		if next := one.successor.Load(); next != nil {
 			*lent = next.appendTo(*lent)
 		}

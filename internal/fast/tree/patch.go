@@ -106,6 +106,9 @@ type savedAmendment struct {
 // A patch is not verified as a chunk is, which would take unpacking and hashing all of its base. It is made of
 // only the paths and the former outline, and each of those has had a checksum ever since it was hashed.
 func (ps *patches) add(a *amendment, root *chunkRoot) error {
+	if a.of.base != nil {
+		return ps.addWhole(a, root)
+	}
 	s, err := a.paths.unpack()
 	if err = cmp.Or(err, checkIntact(a.of.outline)); err != nil {
 		return err
@@ -113,7 +116,7 @@ func (ps *patches) add(a *amendment, root *chunkRoot) error {
 	defer s.release()
 	next, base := s.outlineOver(a.of.outline, ps.room), a.of.whole()
 	ps.room = next
-	leaves, groups, patch := next.parts()
+	_, _, patch := next.parts()
 	if 2*len(patch) <= int(base.length) {
 		s.forget(ps.stale)
 		*root = chunkRoot{address{location{base: base}, a.stub.hash}, a.stub.size, a.stub.height}
@@ -121,7 +124,10 @@ func (ps *patches) add(a *amendment, root *chunkRoot) error {
 		ps.waiting = append(ps.waiting, savedAmendment{a.of, root, newExcerpt(s.pack(), next), ps.stale})
 		return nil
 	}
+	return ps.addWhole(a, root)
+}
 
+func (ps *patches) addWhole(a *amendment, root *chunkRoot) error {
 	p, err := a.page(ps.chunks.decode)
 	if err != nil {
 		return err
@@ -129,16 +135,15 @@ func (ps *patches) add(a *amendment, root *chunkRoot) error {
 	if *root, err = ps.save(subtree{page: p}); err != nil {
 		return err
 	}
-	groupHashes := p.appendGroupHashes(nil)
-	next = appendChecksum(new(slotSet).appendTo(appendField(groups.appendTo(leaves.appendTo(next[:0])), groupHashes)))
-	ps.chunks.cache.remove(a.of.as(asBase))
+	next := p.outlineWith(p.appendGroupHashes(nil), nil)
+	ps.chunks.cache.removeForms(&a.of.address, asBase)
 	ps.announce(savedAmendment{a.of, root, newExcerpt(nil, next), p.version(0)}) // paths that were kept would be in every later patch
 	return nil
 }
 
 // announce lets the next write go on from what has been saved.
 func (ps *patches) announce(saved savedAmendment) {
-	ps.chunks.cache.remove(saved.of.as(asExcerpt))
+	ps.chunks.cache.removeForms(&saved.of.address, asExcerpt)
 	ps.chunks.cache.add(entry{label: saved.root.as(asExcerpt), bytes: saved.excerpt})
 	_, outline := saved.excerpt.parts()
 	saved.of.successor.Store(&successor{saved.root.address, outline, saved.stale})

@@ -25,6 +25,8 @@ type saver struct {
 	stop <-chan struct{}
 	// stale is the version of the checkpoint before. The cache is given the paths that have been written since.
 	stale int64
+	// mostBytes, if set, bounds the keys and values of a data chunk.
+	mostBytes int
 }
 
 var dataEncoders = sync.Pool{New: func() any { return new(dataEncoder) }}
@@ -111,7 +113,11 @@ func (s saver) encodeData(e *dataEncoder, root subtree) ([]byte, error) {
 // addData also lists the pages that it has copied from.
 func (s saver) addData(e *dataEncoder, t subtree, parentHeight int8, sources *[]*page) error {
 	if t.height() == 0 {
-		e.leaf(t.leaf())
+		key, value, version := t.leaf()
+		if s.mostBytes > 0 && len(e.keys)+len(e.values)+len(key)+len(value) > s.mostBytes {
+			return errTooLargeToFold
+		}
+		e.leaf(key, value, version)
 		return nil
 	}
 	if parentHeight > groupHeight && t.height() <= groupHeight {

@@ -101,7 +101,7 @@ func (c *chunks) getStored(at place, height int8, key []byte) ([]byte, error) {
 		if value := a.paths.get(key); value != nil {
 			return value, nil
 		}
-		return c.lookUp(&a.of.address, a.of.outline, key)
+		return c.lookUp(&a.of.address, a.of.outline, cutChecksum(a.of.base), key)
 	}
 	for {
 		if height <= span && at.slot == 0 {

@@ -56,7 +56,7 @@ func warmAmendments(stubs []descent) {
 		}
 	}
 	for _, a := range found {
-		if a != nil {
+		if a != nil && a.paths != nil {
 			_ = a.of.successor.Load()
 			sum += a.paths[0]
 		}
