@@ -26,3 +26,8 @@ The last found the most. With blocks of 50 ms, a test that says "at height 4" ha
 | `TestCommandsRefuseTheDamagedDataOfAStoppedNode` | That its node takes no snapshot. It said so in `app.toml`, but the tests' flag overrides that, so it passed only if the node stopped below height 10. | It sets the flag. So does `TestNoStateIsExportedThatIsBehindCondemnedOrRefuted`, which had the same line. |
 | `TestWhatIsSyncedHasItsNameSyncedToo` | The same. After a snapshot, the second start makes a table in the snapshots' list, which the SDK opens by itself. The test left out that database's journals, and not its tables. | It leaves out both. Snapshots can be made again, and a start drops them if their list is damaged. |
 | `TestAnOutgoingStockValidatorStaysUntilTheNewSetHasItsLastBlock` | That it would freeze the heir in the one second between the swap and L. | The old validator waits in the swap's block until the heir is frozen. |
+| `TestANodeJoinsAStalledChainAndSurvivesACrashJustAfter`, and the two `TestAJoinerOutlives…BeforeItsArchive` | That they would kill one of two validators within 50 ms of a commit. A little later the other has precommitted the next block, and cannot know that nobody committed it. So it rightly does not say that the chain has stalled, and the joiner is never ready. With the kill at any moment, 3 runs of 24 of the first hung, each with that precommit in the sign state. The other two were not seen to fail. | The validator is paused first, and killed once the other says that the chain has stalled. If that has precommitted, the paused one finishes the block. |
+
+## What was left
+
+`TestAWrongExecutionsResultsAreNotServedAfterAStockBinarysRollback` failed once, with fourteen tests and a build on five cores. Its follower executed four blocks a second, and never became ready. That looks like the starved joiners of [H9](bug-H9-tests-on-a-noisy-host.md), and was not examined further.

@@ -183,7 +183,7 @@ func TestANodeJoinsAStalledChainAndSurvivesACrashJustAfter(t *testing.T) {
 	witness, absent, joiner := nodes[0], nodes[1], nodes[2]
 	start(witness, absent)
 	witness.awaitReady(2*snapshotEvery + 2)
-	absent.kill()
+	absent.killBetweenBlocks(witness)
 
 	joiner.trust(witness)
 	start(joiner)

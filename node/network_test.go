@@ -203,6 +203,25 @@ func (p *process) kill() {
 	}
 }
 
+// killBetweenBlocks stalls a chain of two validators. Had the witness precommitted the next block, it could not know whether
+// the other had committed that, and no node would be ready until the stall ended. So the other then gets to finish the block.
+func (p *process) killBetweenBlocks(witness *process) {
+	p.t.Helper()
+	witness.await("say that the chain has stalled", func() bool {
+		p.signal(syscall.SIGSTOP)
+		status := witness.status()
+		signed := privval.LoadFilePV(witness.config.PrivValidatorKeyFile(), witness.config.PrivValidatorStateFile()).LastSignState
+		const precommit = 3
+		if signed.Height > status.Height && (signed.Round > 0 || signed.Step == precommit) {
+			p.signal(syscall.SIGCONT)
+			witness.await("commit the block", func() bool { return witness.status().Height >= signed.Height })
+			return false
+		}
+		return status.Stalled
+	})
+	p.kill()
+}
+
 func (p *process) stop() {
 	p.signal(syscall.SIGTERM)
 	p.awaitCleanExit()
