@@ -13,6 +13,8 @@ import (
 func TestAThreadsStateFollowsWhateverItsNameIs(t *testing.T) {
 	require.EqualValues(t, 'D', stateIn([]byte("12 (a) R (b) D 1 12 0")))
 	require.Zero(t, stateIn(nil))
+	runtime.LockOSThread() // or it may move between threads, and find each asleep
+	defer runtime.UnlockOSThread()
 	threads, known := threadsOf(os.Getpid())
 	require.True(t, known)
 	require.Positive(t, threads.Runnable, "the thread that looks")
