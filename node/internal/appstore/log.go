@@ -9,7 +9,7 @@ import (
 // packetLines are what ibc-go logs of a packet that goes well, each time that it is simulated, checked or executed. Its events say the same.
 var packetLines = []string{
 	"IBC fungible token transfer", "packet sent",
-	"packet received", "successfully handled ICS-20 packet", "acknowledgement written", "receive packet callback succeeded",
+	"packet received", "successfully handled ICS-20 packet", "successfully handled packet", "acknowledgement written", "receive packet callback succeeded",
 	"packet acknowledged", "acknowledgement succeeded",
 }
 
