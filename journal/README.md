@@ -419,6 +419,7 @@ The bugs that are open are in [the README](../README.md#known-issues), each with
 - [The queue, against what blocks commit](the-queue-in-blocks.md)
 - [A backlog in an archive](a-backlog-in-an-archive.md)
 - [The lab's own cost on a validator's machine](the-labs-own-cost.md)
+- [A payment's CPU, outside the store and the wire](around-the-store.md)
 
 ## Bugs
 
@@ -1288,6 +1289,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [B184. Stuck endpoints got their turns back together, and transfers expired](bug-B184-stuck-endpoints-were-pardoned-together.md)
 - [B185. The view's redirect shut browsers out](bug-B185-the-views-redirect-shut-browsers-out.md)
 - [B195. A peer's votes could wait for the pool's disk](bug-B195-votes-waited-for-the-pools-disk.md)
+- [B210. The index's pruning read all that it had ever deleted](bug-B210-pruning-read-all-that-it-had-deleted.md)
 - [B225. Tests that took one order of events for the only one](bug-B225-tests-that-assumed-an-order.md)
 - [B235. A fault that was aimed at the handoff struck an arming that was withdrawn](bug-B235-a-fault-struck-an-arming-that-was-withdrawn.md)
 - [B236. The audit passed an early code 0, and honest proposals that were invalid](bug-B236-the-audit-missed-an-early-yes-and-invalid-proposals.md)
