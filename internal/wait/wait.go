@@ -35,3 +35,11 @@ func Ring(bell chan<- struct{}) {
 	default:
 	}
 }
+
+// Later returns the later of two times.
+func Later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}

@@ -6,6 +6,8 @@ import (
 
 	"github.com/cometbft/cometbft/p2p"
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/wait"
 )
 
 // Distances are unsigned, and show which node is a validator's. So they pass only between peers whose operators have configured each other.
@@ -80,7 +82,7 @@ func (w *ways) update(v View) {
 	if w.configured {
 		delete(all.nought, aStranger)
 	}
-	w.measured = latest(all.nought[aThird], latest(all.nought[aConfiguredEnd], all.nought[aStranger]))
+	w.measured = wait.Later(all.nought[aThird], wait.Later(all.nought[aConfiguredEnd], all.nought[aStranger]))
 	// If its only way is a peer's end, it cannot count the nodes in between, and may be what that end is waiting for.
 	secondHand := w.configured && !w.reach.near(aThird, v.Now) && v.Now.Sub(w.ownEnd) > reportLife
 	if w.far = rumour + 1; isNear(w.measured, v.Now) || rumour == longestRumour || secondHand {
@@ -91,18 +93,11 @@ func (w *ways) update(v View) {
 	}
 }
 
-func latest(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
-}
-
 // complete adds to a view how far the validators are.
 func (w *ways) complete(v View) View {
 	v.Measured, v.Far, v.ThirdMeasured = w.measured, !isNear(w.measured, v.Now), w.distances.nought[aThird]
 	if v.Echoed = w.echoed; !w.configured {
-		v.Echoed = latest(w.echoed, w.echoedByStranger)
+		v.Echoed = wait.Later(w.echoed, w.echoedByStranger)
 	}
 	return v
 }
@@ -150,9 +145,9 @@ func (w *ways) hearAnswer(from p2p.ID, configured bool, ping *Ping, asked, now t
 		return
 	}
 	if configured {
-		w.echoed = latest(w.echoed, asked)
+		w.echoed = wait.Later(w.echoed, asked)
 	} else {
-		w.echoedByStranger = latest(w.echoedByStranger, asked)
+		w.echoedByStranger = wait.Later(w.echoedByStranger, asked)
 	}
 	switch {
 	case ping.Behind:

@@ -2,12 +2,11 @@ package rounds
 
 import (
 	"bytes"
-	"maps"
+	"slices"
 	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
 
-	"example.org/changeover/handoff"
 	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/pulse"
@@ -44,10 +43,6 @@ func (r *Rounds) Saw(vote *cmttypes.Vote) {
 	}
 }
 
-func (r *Rounds) forgetVotes() {
-	maps.DeleteFunc(r.votes, func(_ string, vote lastVote) bool { return vote.height < r.height-2 })
-}
-
 // proposersStanding also goes by how far the proposer has come. One block behind is no fault: a third of the power is always
 // slower than the quorum, and its pulses are older than the last commit. See journal/why-rounds-end.md.
 func (r *Rounds) proposersStanding(state *comet.RoundState, needed bool) (Standing, time.Time) {
@@ -75,7 +70,7 @@ func (r *Rounds) standing(validator cmttypes.Address, life pulse.Life, state *co
 	voted := func(height int64) bool { return vote.height >= max(1, height) }
 	switch {
 	case bytes.Equal(validator, r.self):
-	case r.offenders.has(validator):
+	case r.offenders.Has(string(validator)):
 		is = Offender
 	case time.Now().Before(life.Until):
 		until = life.Until
@@ -102,48 +97,26 @@ func (r *Rounds) standing(validator cmttypes.Address, life pulse.Life, state *co
 // Nodes differ on whether a late proposer is worth waiting for. Those that wait on would hold up the rest, and then the split
 // votes would be waited out twice. Nobody can end a wait this way who could not also withhold the quorum.
 func (r *Rounds) isLost(state *comet.RoundState) bool {
-	for _, votes := range []*cmttypes.VoteSet{state.Votes.Prevotes(state.Round), state.Votes.Precommits(state.Round)} {
-		against, cast, power := votes.BitArrayByBlockID(cmttypes.BlockID{}), votes.BitArray(), int64(0)
-		for index := range against.Size() {
-			if validator := state.Validators.Validators[index]; against.GetIndex(index) || !cast.GetIndex(index) && r.isSilent(validator.Address, state) {
-				power += validator.VotingPower
-			}
-		}
-		if threshold.Veto(power, state.Validators.TotalVotingPower()) { // bears no liar, who can only cost the round
-			return true
-		}
-	}
-	return false
-}
-
-func (r *Rounds) isSilent(validator cmttypes.Address, state *comet.RoundState) bool {
-	is, _ := r.standing(validator, r.pulses(validator), state)
-	return is == Silent
-}
-
-// lacksPrecommits reports whether the last commit lacks that of a validator that has been voting, and stays in the set.
-func (r *Rounds) lacksPrecommits(state *comet.RoundState) bool {
-	cast := state.LastCommit.BitArray()
-	for index := range cast.Size() {
-		validator := state.LastValidators.Validators[index]
-		if handoff.Negligible(validator.VotingPower, state.LastValidators.TotalVotingPower()) {
-			continue
-		}
-		if _, votes := r.votes[string(validator.Address)]; votes && !cast.GetIndex(index) && state.Validators.HasAddress(validator.Address) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc([]*cmttypes.VoteSet{state.Votes.Prevotes(state.Round), state.Votes.Precommits(state.Round)}, func(votes *cmttypes.VoteSet) bool {
+		against := votes.BitArrayByBlockID(cmttypes.BlockID{})
+		return against != nil && r.vetoWithTheSilent(against.GetIndex, votes, state)
+	})
 }
 
 // isNeeded reports whether a quorum needs the proposer's vote, now that others are silent. To give up on its block would then only add a round.
-func (r *Rounds) isNeeded(proposer *cmttypes.Validator, state *comet.RoundState) bool {
-	var power int64
-	for _, validator := range state.Validators.Validators {
-		if r.isSilent(validator.Address, state) {
+func (r *Rounds) isNeeded(state *comet.RoundState) bool {
+	proposer, _ := state.Validators.GetByAddress(state.Validators.GetProposer().Address)
+	prevotes := state.Votes.Prevotes(state.Round)
+	return prevotes.GetByIndex(proposer) == nil && r.vetoWithTheSilent(func(index int) bool { return index == int(proposer) }, prevotes, state)
+}
+
+// vetoWithTheSilent reports whether some validators have a third of the power, together with the silent that have cast none of the votes.
+func (r *Rounds) vetoWithTheSilent(some func(index int) bool, votes *cmttypes.VoteSet, state *comet.RoundState) bool {
+	cast, power := votes.BitArray(), int64(0)
+	for index, validator := range state.Validators.Validators {
+		if is, _ := r.standing(validator.Address, r.pulses(validator.Address), state); some(index) || is == Silent && !cast.GetIndex(index) {
 			power += validator.VotingPower
 		}
 	}
-	needed := threshold.Veto(power+proposer.VotingPower, state.Validators.TotalVotingPower()) // bears no liar, who can only lengthen one wait
-	return needed && state.Votes.Prevotes(state.Round).GetByAddress(proposer.Address) == nil
+	return threshold.Veto(power, state.Validators.TotalVotingPower()) // bears no liar, who can only cost the round, or lengthen one wait
 }

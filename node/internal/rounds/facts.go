@@ -6,7 +6,9 @@ import (
 
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/handoff"
 	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/internal/wait"
 )
 
 // end gathers what is known now for [Wait.End], and notes the reason if that gives up on the round.
@@ -15,24 +17,23 @@ func (r *Rounds) end(asked waiting, state *comet.RoundState) Ending {
 		return Ending{}
 	}
 	state = r.steadied(*state, asked.began)
-	proposer := state.Validators.GetProposer()
 	w := Wait{
 		Step: asked.Step, Reached: state.Step, Round: asked.Round, Began: asked.began, Length: asked.Duration, Start: state.StartTime,
-		Proposed: state.Proposal != nil, Doubt: r.timers.TimeoutPropose / 4, PrevotedNil: r.prevotedNil(state), OwnTurn: bytes.Equal(proposer.Address, r.self),
+		Proposed: state.Proposal != nil, Doubt: r.timers.TimeoutPropose / 4, PrevotedNil: r.prevotedNil(state), OwnTurn: bytes.Equal(state.Validators.GetProposer().Address, r.self),
 		OwnTurnNext: asked.Step == comet.RoundStepPrecommitWait && bytes.Equal(state.Validators.CopyIncrementProposerPriority(1).GetProposer().Address, r.self),
 	}
 	usual, demand := state.StartTime, 0.0
 	if r.Demand != nil {
 		demand = r.Demand()
 	} else if r.Waiting != nil && state.Step == comet.RoundStepNewHeight && w.OwnTurn {
-		usual = later(r.makingUp(state), r.afterChecks(asked))
+		usual = wait.Later(r.makingUp(state), r.afterChecks(asked))
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if w.Due = r.pace.due(state.CommitTime, usual, demand); r.Demand != nil { // which may grow meanwhile
 		w.Due = earlier(w.Due, time.Now().Add(r.pace.least()/4))
 	}
-	needed := r.isNeeded(proposer, state)
+	needed := r.isNeeded(state)
 	w.Proposer, w.Until = r.proposersStanding(state, needed)
 	w.Needed = needed && !w.Until.IsZero()
 	w.Counted, w.Slack, w.Lost = r.afterLatePrecommits(asked, state), r.slack(), r.isLost(state)
@@ -62,13 +63,19 @@ func (r *Rounds) steadied(state comet.RoundState, began time.Time) *comet.RoundS
 	return &state
 }
 
-// afterLatePrecommits leaves distant validators time to get into the last commit, since they are jailed for those that leave them out.
+// afterLatePrecommits leaves distant validators that have been voting time to get into the last commit, since they are jailed for those that leave them out.
 func (r *Rounds) afterLatePrecommits(w waiting, state *comet.RoundState) time.Time {
 	const toCome, toBeCounted = 4, 16 // parts of timeout_commit
-	if !r.lacksPrecommits(state) {
-		return w.began
+	cast := state.LastCommit.BitArray()
+	for index := range cast.Size() {
+		validator := state.LastValidators.Validators[index]
+		_, votes := r.votes[string(validator.Address)]
+		if votes && !cast.GetIndex(index) && state.Validators.HasAddress(validator.Address) &&
+			!handoff.Negligible(validator.VotingPower, state.LastValidators.TotalVotingPower()) {
+			return wait.Later(state.CommitTime.Add(r.timers.TimeoutCommit/toCome), w.began.Add(r.timers.TimeoutCommit/toBeCounted))
+		}
 	}
-	return later(state.CommitTime.Add(r.timers.TimeoutCommit/toCome), w.began.Add(r.timers.TimeoutCommit/toBeCounted))
+	return w.began
 }
 
 func (r *Rounds) prevotedNil(state *comet.RoundState) bool {

@@ -27,7 +27,7 @@ func TestAProposerThatABlockShowsToSignTwiceIsHurried(t *testing.T) {
 		parts, err := block.MakePartSet(cmttypes.BlockPartSizeBytes)
 		require.NoError(t, err)
 		blocks.SaveBlock(block, parts, &cmttypes.Commit{Height: height})
-		r.offenders.note(height)
+		r.noteOffenders(height)
 		is, _ := r.proposersStanding(&cstypes.RoundState{Validators: set}, false)
 		return is
 	}

@@ -1,6 +1,10 @@
 package rounds
 
-import "time"
+import (
+	"time"
+
+	"example.org/changeover/internal/wait"
+)
 
 const (
 	// quickest keeps a chain under five blocks a second, which is all that Hermes can follow.
@@ -59,14 +63,7 @@ func (p *pace) least() time.Duration {
 func (p *pace) due(committed, usual time.Time, demand float64) time.Time {
 	worthABlock := busy * max(1, float64(p.validators)/smallSet)
 	shortened := usual.Add(-time.Duration(min(1, demand/worthABlock) * float64(min(p.usual, usual.Sub(committed)))))
-	return earlier(usual, later(shortened, p.proposed.Add(p.least())))
-}
-
-func later(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
+	return earlier(usual, wait.Later(shortened, p.proposed.Add(p.least())))
 }
 
 // earlier takes a zero b for never.

@@ -18,7 +18,7 @@ func TestEachLostRoundIsReportedOnceWithWhyTheNodeLeftIt(t *testing.T) {
 		"doubtful": func(s *sitting) { s.lastVoted(0, 8); s.waitsForProposer() },
 		"behind":   func(s *sitting) { s.lastVoted(0, 8); s.proposerPulsesAt(8); s.waitsForProposer() },
 		"absent":   func(s *sitting) { s.lastVoted(0, 7); s.waitsForProposer() },
-		"offender": func(s *sitting) { s.offenders.addresses.Add(string(s.address(0))); s.waitsForProposer() },
+		"offender": func(s *sitting) { s.offenders.Add(string(s.address(0))); s.waitsForProposer() },
 		"silent":   func(s *sitting) { s.dies(0); s.waitsForProposer() },
 		"split":    func(s *sitting) { s.waits(cstypes.RoundStepPrevoteWait, time.Second) },
 		"outvoted": func(s *sitting) { s.vote(prevote, noBlock, 1, 2); s.waitsForProposer() },
@@ -31,7 +31,7 @@ func TestEachLostRoundIsReportedOnceWithWhyTheNodeLeftIt(t *testing.T) {
 				require.Equal(t, s.address(int(round)), proposer)
 				reasons = append(reasons, why)
 			}
-			s.offenders.blocks, s.state.CommitTime = store.NewBlockStore(dbm.NewMemDB()), time.Now()
+			s.blocks, s.state.CommitTime = store.NewBlockStore(dbm.NewMemDB()), time.Now()
 			s.stepped(s.state)
 			happens(s)
 			s.waits(cstypes.RoundStepPrecommitWait, time.Second)

@@ -5,6 +5,7 @@ package rounds
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -14,6 +15,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/internal/recent"
 	"example.org/changeover/node/internal/pulse"
 )
 
@@ -21,9 +23,8 @@ import (
 type Rounds struct {
 	// Demand, if set, is how much waits for a block: from 0 for nothing, to 1 for enough to outweigh what any block costs.
 	Demand func() float64
-	// Waiting, if set, counts the transactions in the mempool. It is used only without Demand.
-	Waiting func() int
-	// Checking reports whether transactions are in line for the application. It too is used only without Demand.
+	// Without Demand, Waiting counts the mempool's transactions, if it is set, and Checking reports whether any are in line for the application.
+	Waiting  func() int
 	Checking func() bool
 	// Lost is told of each round that the node leaves with no block decided.
 	Lost func(height int64, round int32, proposer cmttypes.Address, why Reason)
@@ -34,7 +35,7 @@ type Rounds struct {
 	timers    *cmtconfig.ConsensusConfig
 	blocks    wholeBlocks
 	pulses    func(cmttypes.Address) pulse.Life
-	offenders offenders
+	offenders *recent.Set[string] // by address
 	// news holds a token once a wait should be looked at again.
 	news chan struct{}
 
@@ -50,10 +51,15 @@ type Rounds struct {
 	commits [4]time.Duration
 }
 
+type wholeBlocks interface {
+	LoadBlockMeta(height int64) *cmttypes.BlockMeta
+	LoadBlock(height int64) *cmttypes.Block
+}
+
 func newRounds(self cmttypes.Address, timers *cmtconfig.ConsensusConfig, blocks wholeBlocks, pulses func(cmttypes.Address) pulse.Life) *Rounds {
 	return &Rounds{
 		Own: func(*consensusproto.Message) {}, Lost: func(int64, int32, cmttypes.Address, Reason) {}, Checking: func() bool { return false },
-		self: self, timers: timers, blocks: blocks, pulses: pulses, offenders: newOffenders(blocks), news: make(chan struct{}, 1),
+		self: self, timers: timers, blocks: blocks, pulses: pulses, offenders: recent.New[string](cmttypes.MaxVotesCount), news: make(chan struct{}, 1),
 		votes: map[string]lastVote{}, pace: pace{usual: timers.TimeoutCommit, reserve: fullReserve},
 	}
 }
@@ -95,8 +101,8 @@ func (r *Rounds) stepped(state *comet.RoundState) {
 		r.pace.noteProposal(state.Proposal.Timestamp)
 	case r.first != 0 && state.Height > r.height:
 		r.height, r.commits[state.Height%int64(len(r.commits))] = state.Height, time.Since(state.CommitTime)
-		r.forgetVotes()
-		go r.offenders.note(state.Height - 1)
+		maps.DeleteFunc(r.votes, func(_ string, vote lastVote) bool { return vote.height < r.height-2 })
+		go r.noteOffenders(state.Height - 1)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/internal/wait"
 )
 
 const (
@@ -75,7 +76,7 @@ func (w Wait) End() Ending {
 		}
 	}
 	if w.Step == comet.RoundStepPrecommitWait && w.OwnTurnNext {
-		end.At = later(end.At, w.Due) // what is left of the pause
+		end.At = wait.Later(end.At, w.Due) // what is left of the pause
 	}
 	return end
 }
@@ -87,7 +88,7 @@ func (w Wait) endOfPause(lost bool) time.Time {
 	case w.Proposer >= Absent: // its round overlaps the pause
 		return w.Counted
 	case w.Proposer != Present || w.OwnTurn:
-		return later(w.Due, w.Counted)
+		return wait.Later(w.Due, w.Counted)
 	}
 	return earlier(w.Began.Add(w.Length), w.Until) // it need not hurry, since it prevotes as soon as it has a block
 }
@@ -99,7 +100,7 @@ func (w Wait) patience() time.Time {
 	case w.Needed:
 		w.Length *= neededPatience
 	case w.Proposer != Present:
-		return later(w.Began, w.Due).Add(w.Doubt + w.Slack)
+		return wait.Later(w.Began, w.Due).Add(w.Doubt + w.Slack)
 	}
-	return later(w.Began, w.Start).Add(w.Length + w.Slack)
+	return wait.Later(w.Began, w.Start).Add(w.Length + w.Slack)
 }
