@@ -124,7 +124,7 @@ func TestANewValidatorIsHeardBeforeItsSetTakesOverAndMissedOnceItStops(t *testin
 		newNetwork(t, 1).run(t.Context(), sentry, 0, old.set, n.set)
 		time.Sleep(time.Minute)
 		synctest.Wait()
-		want := Life{time.Now().Add(leastSilence), true, 10, 0}
+		want := Life{time.Now().Add(LeastSilence), true, 10, time.Now()}
 		require.Equal(t, want, second.Life(n.set.Validators[0].Address))
 		pause()
 		time.Sleep(time.Minute)
@@ -157,7 +157,7 @@ func TestABystanderOfALargeSetHearsOnlyOfLateBlocksAndOfItsOwnSet(t *testing.T) 
 		synctest.Wait()
 		require.Zero(t, at.Life(old.set.Validators[1].Address), "it has broken no promise")
 		require.True(t, hears(old, false))
-		require.Equal(t, leastSilence, time.Until(at.Life(old.set.Validators[1].Address).Until))
+		require.Equal(t, LeastSilence, time.Until(at.Life(old.set.Validators[1].Address).Until))
 	})
 }
 
@@ -198,13 +198,13 @@ func TestAValidatorWhosePulsesHaveBeenLateIsMissedLater(t *testing.T) {
 			require.True(t, n.takes(at, n.signed(0, Pulse{Height: 10, Steady: true})))
 			return time.Until(at.Life(n.set.Validators[0].Address).Until)
 		}
-		require.Equal(t, leastSilence, allowedAfter(beat))
+		require.Equal(t, LeastSilence, allowedAfter(beat))
 		require.Equal(t, 2*time.Second, allowedAfter(time.Second))
 		require.Equal(t, mostSilence, allowedAfter(time.Minute))
 		for range 2 * forgiveness {
 			allowedAfter(beat)
 		}
-		require.Equal(t, leastSilence, allowedAfter(beat))
+		require.Equal(t, LeastSilence, allowedAfter(beat))
 	})
 }
 

@@ -23,8 +23,8 @@ import (
 const (
 	// beat is the time between steady pulses, and lateBeat between those that tell only of a late block.
 	beat, lateBeat = 200 * time.Millisecond, 800 * time.Millisecond
-	// A pulse is missed after leastSilence, or after twice the longest that its validator's have lately been apart, up to mostSilence.
-	leastSilence, mostSilence = 3 * beat, 20 * beat
+	// LeastSilence is when a pulse is missed, or else after twice the longest that its validator's have lately been apart, up to mostSilence.
+	LeastSilence, mostSilence = 3 * beat, 20 * beat
 	// forgiveness is the part of that longest gap which each pulse takes away.
 	forgiveness = 200
 	// maxSkew is how far from our clock a pulse's time may be. One from the far future would hide all that follow it.
@@ -77,8 +77,8 @@ type Life struct {
 	Promised bool
 	// Height is the first block that it had not executed by then. It is 0 unless its pulses are steady.
 	Height int64
-	// Leeway is the part of the time up to Until that it has only because its pulses have been uneven.
-	Leeway time.Duration
+	// Heard is when that pulse came, if they are.
+	Heard time.Time
 }
 
 // Life never waits for more than one bundle's check.
@@ -89,8 +89,7 @@ func (p *Pulses) Life(address cmttypes.Address) Life {
 	case v == nil || v.heard.IsZero():
 		return Life{}
 	case v.last.Steady:
-		leeway := max(0, 2*v.gap-leastSilence)
-		return Life{v.heard.Add(leastSilence + leeway), !v.last.ByStranger, v.last.Height, leeway}
+		return Life{v.heard.Add(max(LeastSilence, 2*v.gap)), !v.last.ByStranger, v.last.Height, v.heard}
 	default:
 		return Life{Until: v.heard.Add(2 * lateBeat)}
 	}

@@ -47,16 +47,19 @@ func (r *Rounds) Saw(vote *cmttypes.Vote) {
 // slower than the quorum, and its pulses are older than the last commit. See journal/why-rounds-end.md.
 func (r *Rounds) proposersStanding(state *comet.RoundState, needed bool) (Standing, time.Time) {
 	proposer := state.Validators.GetProposer().Address
-	life := r.pulses(proposer)
-	behind := state.Height - max(life.Height, r.votes[string(proposer)].height)
-	if behind > 0 && !needed { // a proposer that hung is missed as soon, however uneven its pulses were
-		life.Until = life.Until.Add(-life.Leeway)
+	life, voted := r.pulses(proposer), r.votes[string(proposer)].height
+	behind, steady := state.Height-max(life.Height, voted), life.Promised && life.Height > 0
+	if missed := pulse.LeastSilence; steady && behind > 0 && !needed { // a proposer that hung is missed as soon, however uneven its pulses were
+		if voted == 0 { // as at a handoff, where nothing else speaks for it
+			missed /= 2
+		}
+		life.Until = earlier(life.Until, life.Heard.Add(max(missed, r.timers.TimeoutPropose/8)))
 	}
 	is, until := r.standing(proposer, life, state)
 	switch {
 	case state.Proposal != nil && is != Offender:
 		is = Present
-	case life.Promised && life.Height > 0 && !until.IsZero() && behind > 1:
+	case steady && !until.IsZero() && behind > 1:
 		is = Behind
 	}
 	return is, until

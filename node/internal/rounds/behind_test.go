@@ -12,7 +12,7 @@ import (
 )
 
 func (s *sitting) proposerPulsesAt(height int64) {
-	s.lives[string(s.address(0))] = pulse.Life{Until: time.Now().Add(time.Hour), Promised: true, Height: height}
+	s.lives[string(s.address(0))] = pulse.Life{Until: time.Now().Add(time.Hour), Promised: true, Height: height, Heard: time.Now().Add(time.Hour)}
 }
 
 func TestOnlyAProposerThatIsTwoBlocksBehindIsNotWaitedForLong(t *testing.T) {
@@ -59,19 +59,23 @@ func TestToPassOverAProposerThatIsBehindCostsOneExchangeOfVotes(t *testing.T) {
 func TestANewProposerThatHungIsMissedAsSoonHoweverUnevenItsPulsesWere(t *testing.T) {
 	const least, leeway = 600 * ms, 3400 * ms
 	for name, test := range map[string]struct {
-		height int64
-		needed bool
-		want   time.Duration
+		height, voted int64
+		needed        bool
+		timeout, want time.Duration
 	}{
-		"before it had executed the last block": {9, false, least},
-		"it may be building its own":            {10, false, least + leeway},
-		"there is no quorum without it":         {9, true, least + leeway},
+		"before it had executed the last block": {9, 0, false, 2 * time.Second, least / 2},
+		"after it had cast a vote":              {9, 8, false, 2 * time.Second, least},
+		"the operator allows proposers long":    {9, 0, false, timeoutPropose, timeoutPropose / 8},
+		"it may be building its own":            {10, 0, false, 2 * time.Second, least + leeway},
+		"there is no quorum without it":         {9, 0, true, 2 * time.Second, least + leeway},
 	} {
 		sit(t, 4, func(s *sitting) {
 			if s.handOver(); test.needed {
 				s.dies(1)
 			}
-			s.lives[string(s.address(0))] = pulse.Life{Until: time.Now().Add(least + leeway), Promised: true, Height: test.height, Leeway: leeway}
+			s.lastVoted(0, test.voted)
+			s.timers.TimeoutPropose = test.timeout
+			s.lives[string(s.address(0))] = pulse.Life{Until: time.Now().Add(least + leeway), Promised: true, Height: test.height, Heard: time.Now()}
 			require.Equal(t, test.want, s.waitsForProposer(), name)
 		})
 	}
