@@ -6,7 +6,7 @@ An internal review read the code, and suspected [the grace for a proposer that i
 ## On one machine
 
 Eight fast validators shared four cores, with `GOMAXPROCS=2`, a varied load and peaks. A build that logged each step and each timeout showed, for every lost first round, which rule had ended it and when its proposer did propose.
-The steal was at most 1% in each run. Before the change:
+The steal was at most 1% in each of these runs. Before the change:
 
 | How speeds were made uneven | One way | A second | Blocks | Second rounds | The grace, one block behind | The grace, further | Silent |
 |---|---|---|---|---|---|---|---|
@@ -31,18 +31,38 @@ The second run failed its audit, because the wallets were short of cores too. We
 The grace had a second use: it ended the wait for a hung proposer whose pulses had been uneven, and which is otherwise not missed for up to 4 s. Joiners' pulses are like that just before the handoff.
 So a proposer that had not executed the last block now gets no allowance for unevenness, and is missed after 600 ms.
 
+**That was not enough.** We had expected the same handoff as before, and three seeds agreed, but in none was the hung validator the first proposer. When it is, and hangs just as L is committed, the handoff took 0.3 s longer.
+So a proposer with no recent vote, as every newcomer is, is missed after 300 ms. Like the grace, that is never under an eighth of `timeout_propose`, so operators who allow proposers long still get that.
+
 `Wait.End` is now a pure function of the facts, and names its reason. Nodes log and count that, and a rehearsal reports it.
 
 ## What it gave
 
-On the third network above, 2 of 230 blocks took a second round, which is 0.9%. The slowest payment waited 2.2 s, where it had waited 3.4.
+The third network above, old and new in turn. All four audits passed.
 
-**The handoff.** This is `surge.toml` with its faults, 400 payments a second and no links, old and new in turn.
+| Seed | Rule | Steal | Blocks | Second rounds | Of a proposer one block behind | Median wait | Slowest |
+|---|---|---|---|---|---|---|---|
+| 5 | Old | 1.0% | 227 | 8.8% | 13 | 0.88 s | 3.4 s |
+| 5 | New | 0.7% | 230 | **0.9%** | 0 | 0.85 s | 2.2 s |
+| 6 | New | 2.3% | 226 | **3.5%** | 0 | 0.88 s | 3.3 s |
+| 6 | Old | 1.9% | 233 | 16.7% | 13 | 0.93 s | 3.0 s |
 
-| Seed | The hung validator's turn | The slowest payment, before | After |
-|---|---|---|---|
-| 1 | L+4 | 1.05 s | 1.03 s |
-| 2 | L+2 | 1.09 s | 1.03 s |
-| 3 | L+4 | 0.96 s | 1.00 s |
+That meets the needed 5%, and the aim of 1% in one run of two. The slowest wait did not clearly change: it comes from the peaks. Larkspur was not run again for this entry.
 
-**Cost.** A proposer that goes on pulsing while it is stuck in the last block is waited for in whole, once. By its next turn it is further behind.
+**What stands in the way.** The ten rounds that were still lost belonged to the three slow nodes, when they were two or more blocks behind. They reached the height 0.4 to 4.3 s after the first node, and seven of them over a second after.
+Eight of those heights took 0.1 to 0.2 s more than an ordinary one, so waiting would mostly be worse. The floor is thus the share of turns that fall to machines that cannot keep up.
+
+**The handoff.** This is `surge.toml` with its faults, 400 payments a second and no links. Each figure is one run.
+
+| Seed | It hangs at | Its turn | From L to L+1: old; with 600 ms; with 300 ms | The slowest payment, likewise |
+|---|---|---|---|---|
+| 1 | L−1 | L+4 | 0.32; 0.30 s | 1.05; 1.03 s |
+| 2 | L−1 | L+2 | 0.27; 0.25 | 1.09; 1.03 |
+| 3 | L−1 | L+4 | 0.31; 0.25 | 0.96; 1.00 |
+| 31, the scenario's own | L−1 | L+1 | 0.55; 0.65; **0.42** | 1.06; 1.05; **1.01** |
+| 31 | L | L+1 | 0.67; 1.00; **0.68** | 1.11; 1.42; **1.11** |
+
+The last row again, on the final build and with 8% steal, gave 0.71 and 1.24 s.
+
+**Cost,** by the rule and not measured. A validator that has been voting, and hangs in the block just before its turn, costs about 0.3 s more, once.
+One that goes on pulsing while it is stuck in that block is waited for in whole, once. By its next turn it is further behind.
