@@ -420,6 +420,7 @@ The bugs that are open are in [the README](../README.md#known-issues), each with
 - [A backlog in an archive](a-backlog-in-an-archive.md)
 - [The lab's own cost on a validator's machine](the-labs-own-cost.md)
 - [A payment's CPU, outside the store and the wire](around-the-store.md)
+- [What a block costs, apart from its payments](the-cost-of-a-block.md)
 
 ## Bugs
 
