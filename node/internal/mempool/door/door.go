@@ -72,7 +72,7 @@ func (d *Door) Enter(from fair.Client, txs cmttypes.Txs, now time.Time) (_ Ticke
 			return Ticket{}, false
 		}
 		longest = d.gauge.target + time.Duration((1-d.shares.weight(from, txs, now))*float64(leeway))
-		queue.Size += d.part.unseen(now)
+		queue.Size += min(d.part.unseen(now), queue.Size/2) // a guess must not leave blocks short
 	}
 	wait := d.gauge.waitBehind(queue, now, overloaded)
 	if wait >= longest && !d.wantsTrial(now) {
