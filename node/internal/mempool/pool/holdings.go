@@ -43,8 +43,8 @@ func (h *Holdings) Each(yield func(ID, []byte) bool) {
 }
 
 func (h *Holdings) eachWaiting(yield func(ID, []byte) bool) bool {
-	h.pool.mu.Lock()
-	defer h.pool.mu.Unlock()
+	h.pool.queue.listing.RLock()
+	defer h.pool.queue.listing.RUnlock()
 	for _, class := range h.pool.queue.arrived {
 		if slices.ContainsFunc(class, func(e *entry) bool { return !yield(e.id, e.tx) }) {
 			return false
