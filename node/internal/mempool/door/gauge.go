@@ -44,6 +44,8 @@ type gauge struct {
 
 	// committed is what blocks have run lately, and load is what they usually do. full is of those alone that have left a queue behind.
 	committed, load, full average
+	// came is what has lately joined the queue, by way of any node.
+	came average
 	// capacity is what blocks have committed in a second when a queue last stood, or more if they have shown more since.
 	capacity float64
 	// queued is what waited at the last block, besides its own. leftBehind counts the blocks in a row that ran much less than that.
@@ -104,7 +106,7 @@ func (g *gauge) note(ran int, queue Queue, now time.Time, overloaded bool) {
 	if g.leftBehind++; float64(g.queued-ran) < max(min(shortestQueue, queue.perBlock()), g.committed.perSecond()*reach.Seconds()) {
 		g.leftBehind = 0
 	}
-	came := float64(queue.Size - g.queued)
+	g.came.add(queue.Size-g.queued, interval, halfLife)
 	g.queued = queue.Size - ran
 	if gap == 0 {
 		g.noteRate(ran, interval, overloaded)
@@ -116,7 +118,7 @@ func (g *gauge) note(ran int, queue Queue, now time.Time, overloaded bool) {
 	case g.excused > peak:
 		g.excused = max(peak, g.excused-gapRepaid*work)
 	default:
-		beyond := max(0, came-peakLoad*interval.Seconds()) // which shows that it is no peak
+		beyond := max(0, g.came.perSecond()-peakLoad) * interval.Seconds() // which shows that it is no peak
 		g.excused = min(peak, g.excused+max(0, peakLoad*(interval-gap).Seconds()-beyond-float64(ran)))
 	}
 	g.excused += peakLoad * gap.Seconds()

@@ -108,12 +108,21 @@ func (r *Reactor) backlog() int {
 	return offered + coming
 }
 
-// unasked is about how many of a peer's offers no other peer is bringing.
+// unasked is about how many of a peer's offers are new, and no other peer is bringing. A sample shows how many are only reminders.
 func (r *Reactor) unasked(p *peer) int {
-	if len(p.offered) > 0 {
-		if other := r.fetching[p.offered[0]]; other != nil && other != p && other.listed {
-			return max(0, len(p.offered)-len(other.asked))
+	const samples = 8
+	count, unknown := len(p.offered), 0
+	if count == 0 {
+		return 0
+	}
+	for i := range samples {
+		if !r.pool.Knows(p.offered[(2*i+1)*count/(2*samples)]) {
+			unknown++
 		}
 	}
-	return len(p.offered)
+	count = count * unknown / samples
+	if other := r.fetching[p.offered[0]]; other != nil && other != p && other.listed {
+		return max(0, count-len(other.asked))
+	}
+	return count
 }

@@ -123,3 +123,16 @@ func TestWhatNoBlockTakesIsOfferedEverLessOften(t *testing.T) {
 	first := remindersIn(20 * passedOver)
 	require.Less(t, remindersIn(20*passedOver), first, "it is offered as often as at first")
 }
+
+// Peers offer again what blocks pass over, which in a peak is most of the queue.
+func TestTheBacklogDoesNotCountAgainWhatPeersOfferAgain(t *testing.T) {
+	c, txs := newChain(t, testLimits), stream(t, 100)
+	c.submit(txs...)
+	b, reminder := &Backend{pool: c.Pool, gossip: NewReactor(c.Pool, Gossip{})}, &peer{listed: true}
+	for _, tx := range txs {
+		reminder.offered = append(reminder.offered, IDOf(tx))
+	}
+	b.gossip.peers = []*peer{reminder}
+	waiting, _ := b.Backlog()
+	require.Equal(t, len(txs), waiting.Size)
+}
