@@ -201,7 +201,7 @@ func (l *ledger) serve(b *testing.B) (stop func()) {
 }
 
 func (l *ledger) follow(b *testing.B) {
-	dir, first, last := b.TempDir(), (l.LatestVersion()/interval-1)*interval, l.LatestVersion()
+	dir, first, last := b.TempDir(), l.DB().CheckpointVersions()[0], l.LatestVersion()
 	pin, importer := l.pinAndImporter(b, first, dir)
 	importer.KeepPages(tree.Options{})
 	before := measure()
