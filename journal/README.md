@@ -421,6 +421,8 @@ The bugs that are open are in [the README](../README.md#known-issues), each with
 - [The lab's own cost on a validator's machine](the-labs-own-cost.md)
 - [A payment's CPU, outside the store and the wire](around-the-store.md)
 - [What a block costs, apart from its payments](the-cost-of-a-block.md)
+- [Rarer checkpoints, and a cheaper write](store-rarer-checkpoints.md)
+- [Room to collect, and folded chunks](store-room-to-collect.md)
 
 ## Bugs
 
