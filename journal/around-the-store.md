@@ -89,6 +89,6 @@ The last kind no longer has its signature verified, which was 44 µs in the firs
 ## What stands in the way
 
 - **The signature** is a quarter of this half, and libsecp256k1 is the fastest library that we found.
-- **Relayers ask 600 times a second** of one node, for three links and 50 packets a second, at 100 to 150 µs a request. Most of that is the request's own cost, whatever it asks. Fewer requests would gain up to 8% on that node, and so would a node of their own.
+- **Relayers ask 600 times a second** of one node, for three links and 50 packets a second, at about 200 µs a request. Most of that is the request's own cost, whatever it asks. Fewer requests would gain up to 8% on that node, and so would a node of their own.
 - **ibc-go** verifies each proof in a simulation, a check and the block, and an acknowledgement's in each recheck too.
 - **The rest is code that runs once in a while, on cold caches.** Nothing in it has more than 2 µs.
