@@ -49,6 +49,8 @@ type Client struct {
 	importer *tree.Importer
 	begun    int64 // the checkpoint last chosen
 	followed int64 // the last for whose sake it left another
+
+	waited time.Duration // between the changesets of long answers
 }
 
 // NewClient starts to watch peers. It takes up the state or the import that it finds in the store.

@@ -74,7 +74,7 @@ func newPeers(chain, self string, logger log.Logger) *peers {
 		http: &http.Client{
 			Transport: &http.Transport{
 				DialContext:         (&net.Dialer{Control: congestion.Dialling}).DialContext,
-				MaxIdleConnsPerHost: 6, IdleConnTimeout: silenceLimit / 2, DisableCompression: true, MaxResponseHeaderBytes: 4 << 10,
+				MaxIdleConnsPerHost: runsAbreast, IdleConnTimeout: silenceLimit / 2, DisableCompression: true, MaxResponseHeaderBytes: 4 << 10,
 			},
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},

@@ -76,29 +76,43 @@ func (c *Client) stepBack(from, to int64) error {
 
 // applyUpTo takes a long answer as it comes, so the next changesets are on their way while one is applied.
 func (c *Client) applyUpTo(ctx context.Context, last int64, hashes *appHashes) error {
-	height := c.db.Latest().Version
+	height, failed := c.db.Latest().Version, map[string]bool{}
+	apply := func(t *turn, changeset []byte) error {
+		defer t.earn(time.Now())
+		if err := c.db.Apply(changeset, hashes.at(height+1)); errors.Is(err, tree.ErrForged) {
+			return fmt.Errorf("changeset %d: %w: %w", height+1, errLie, err)
+		} else if err != nil {
+			return storeError{err}
+		}
+		height++
+		c.progress.Replaying(len(changeset), last-height)
+		return nil
+	}
+	goesAbreast := func(t *turn) bool { return c.waited >= slowAfter && c.peers.isListed(t.address) && !failed[t.address] }
 	return c.inTurn(ctx, errand{
 		left:   func() int64 { return last - height },
 		claims: func(p peer) int64 { return p.changesetsAfter(height) },
 		// In a set that joins together, a node may have no neighbour but those that are waiting for the same changesets.
 		expects: func(p peer) bool { return p.listed && p.Height <= height && p.Fetching <= height },
 		ask: func(t *turn) error {
+			if goesAbreast(t) {
+				culprit, err := c.askAbreast(t.ctx, c.listedAbove(height, failed), height, last, func(changeset []byte) error { return apply(t, changeset) })
+				failed[culprit] = true
+				return err
+			}
+			var applied time.Time
 			return c.peers.ask(t.ctx, t.address, PathChangesets, height+1, encodeCount(last-height), func(changeset []byte) error {
+				if !applied.IsZero() {
+					c.waited += time.Since(applied)
+				}
 				if !c.peers.isListed(t.address) && tree.CountEdits(changeset) > maxStrangersEdits {
 					return errTooLarge
 				}
-				defer t.earn(time.Now())
-				if err := c.db.Apply(changeset, hashes.at(height+1)); errors.Is(err, tree.ErrForged) {
-					return fmt.Errorf("changeset %d: %w: %w", height+1, errLie, err)
-				} else if err != nil {
-					return storeError{err}
-				}
-				height++
-				c.progress.Replaying(len(changeset), last-height)
-				if height == last {
+				err := apply(t, changeset)
+				if applied = time.Now(); err == nil && (height == last || goesAbreast(t)) {
 					return errEnough
 				}
-				return nil
+				return err
 			})
 		},
 	})

@@ -1,0 +1,95 @@
+package swarm
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"time"
+)
+
+// One connection over a distant link that loses packets carries less than a busy chain writes. See journal/bug-B188-a-replay-that-never-ended.md.
+const (
+	// slowAfter is how long a node waits between changesets, in all, before it fetches several runs of them abreast.
+	slowAfter   = 2 * time.Second
+	runsAbreast = 12
+	runLength   = 4
+)
+
+// A run is a few changesets that are on their way from one peer.
+type run struct {
+	address    string
+	count      int
+	changesets chan []byte
+	due        chan struct{} // closed once those before it have been applied
+	err        error         // set before changesets is closed
+}
+
+// listedAbove leaves out strangers, since what they send would hold memory before it could be checked.
+func (c *Client) listedAbove(after int64, failed map[string]bool) []peer {
+	return slices.DeleteFunc(c.peers.usable(), func(p peer) bool { return !p.listed || failed[p.address] || p.changesetsAfter(after) == 0 })
+}
+
+// askAbreast hands take the changesets above a height in their order, for as long as any source has them. An error comes with the peer that caused it.
+func (c *Client) askAbreast(ctx context.Context, sources []peer, after, last int64, take func([]byte) error) (culprit string, _ error) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var runs []*run
+	for turn := 0; ; runs = runs[1:] {
+		for ; len(runs) < runsAbreast && after < last; turn++ {
+			if sources = slices.DeleteFunc(sources, func(p peer) bool { return p.Height <= after }); len(sources) == 0 {
+				break
+			}
+			p, first := sources[turn%len(sources)], after+1
+			after = min(after+runLength, last, p.Height)
+			r := &run{address: p.address, count: int(after - first + 1), changesets: make(chan []byte, runLength), due: make(chan struct{})}
+			asking.Go(func() { r.fetch(ctx, c.peers, first) })
+			runs = append(runs, r)
+		}
+		if len(runs) == 0 {
+			return "", nil
+		}
+		if err := runs[0].apply(take); err != nil {
+			if errors.Is(err, errLie) {
+				c.peers.shun(runs[0].address, err)
+			}
+			return runs[0].address, err
+		}
+	}
+}
+
+func (r *run) fetch(ctx context.Context, peers *peers, first int64) {
+	defer close(r.changesets)
+	left := r.count
+	r.err = peers.ask(ctx, r.address, PathChangesets, first, encodeCount(int64(left)), func(changeset []byte) error {
+		r.changesets <- changeset
+		if left--; left == 0 {
+			return errEnough
+		}
+		if len(changeset) > maxSmallBytes { // so a run that is not due holds one large changeset at most
+			select {
+			case <-r.due:
+			case <-ctx.Done():
+			}
+		}
+		return ctx.Err()
+	})
+}
+
+func (r *run) apply(take func([]byte) error) error {
+	close(r.due)
+	for range r.count {
+		changeset, came := <-r.changesets
+		if !came {
+			return cmp.Or(r.err, io.ErrUnexpectedEOF)
+		}
+		if err := take(changeset); err != nil {
+			return err
+		}
+	}
+	return nil
+}
