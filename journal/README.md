@@ -1291,6 +1291,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [B183. A rehearsal's relayers used headers that real ones cannot read](bug-B183-a-rehearsals-relayer-knew-too-much.md)
 - [B184. Stuck endpoints got their turns back together, and transfers expired](bug-B184-stuck-endpoints-were-pardoned-together.md)
 - [B185. The view's redirect shut browsers out](bug-B185-the-views-redirect-shut-browsers-out.md)
+- [B188. On CUBIC, joiners never reached the tip](bug-B188-a-replay-that-never-ended.md)
 - [B195. A peer's votes could wait for the pool's disk](bug-B195-votes-waited-for-the-pools-disk.md)
 - [B210. The index's pruning read all that it had ever deleted](bug-B210-pruning-read-all-that-it-had-deleted.md)
 - [B196. Peers' reminders doubled the queue, and began refusals in a peak](bug-B196-reminders-doubled-the-queue.md)
