@@ -194,6 +194,14 @@ func (f *feeder) take(from p2p.Peer, listed bool, height int64, response *blocks
 	}
 }
 
+// Awaits reports whether a listed peer has yet to send the block of a height, or the next with its commit.
+func (r *Reactor) Awaits(height int64) bool {
+	r.feeder.mu.Lock()
+	defer r.feeder.mu.Unlock()
+	o, child := r.feeder.orders[height], r.feeder.orders[height+1]
+	return o != nil && !o.fed && o.listed && (o.response == nil || child != nil && child.listed && child.response == nil)
+}
+
 // next returns, once, the node's next block with its commit.
 func (f *feeder) next(v View) *delivery {
 	f.mu.Lock()

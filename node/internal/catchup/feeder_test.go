@@ -40,6 +40,20 @@ func TestBlocksThatAreComingAnywayAreOrderedOnlyForAnEarlierOnesCommit(t *testin
 	require.Equal(t, []int64{9, 10}, slices.Sorted(maps.Keys(f.orders)))
 }
 
+// Consensus holds back its own requests meanwhile, so neither a stranger nor a false block may keep that so.
+func TestOnlyAListedPeersUnansweredOrderIsAwaited(t *testing.T) {
+	for _, listed := range []bool{true, false} {
+		r, peer := NewReactor(nil, nil, nil, nil), mock.NewPeer(nil)
+		r.feeder.order(View{Height: 5}, []supplier{{Report{Base: 1, Height: 20, Listed: listed}, peer, new(peerState)}}, r.Coming)
+		for _, height := range []int64{6, 7} {
+			require.Equal(t, listed, r.Awaits(6))
+			r.feeder.take(peer, listed, height, new(blocksyncproto.BlockResponse))
+		}
+		require.False(t, r.Awaits(6))
+		require.NoError(t, peer.Stop())
+	}
+}
+
 // loop is a connection that brings the mux's messages back to their sender.
 type loop struct {
 	*mock.Peer

@@ -55,8 +55,8 @@ type Consensus interface {
 	Reactor() p2p.Reactor
 	// Handlers take its own protocols.
 	Handlers() []mux.Handler
-	// Brings reports whether a block of a height, which may be a later one, is on its way.
-	Brings(height int64) bool
+	// ShareFetching keeps a block from being fetched twice. Each function reports whether a height's is on its way: by the caller, or by this.
+	ShareFetching(ordered func(height int64) bool) (coming func(height int64) bool)
 	BlockSync() *comet.BlockSyncReactor
 	// Run lasts from CometBFT's start until ctx ends.
 	Run(ctx context.Context)

@@ -30,9 +30,10 @@ type fetcher struct {
 	state func() *comet.RoundState // waits while a block is executed
 	// bringer returns the peer that the relay has asked for the block, if there is one.
 	bringer func(*Notice) *peer
-	// These are [relay.expects] and [Reactor.Brings].
+	// expects is [relay.expects].
 	expects func(*Notice, []*peer) bool
-	brings  func(height int64) bool
+	// ordered reports whether package catchup awaits the whole block.
+	ordered func(height int64) bool
 
 	mu      sync.Mutex
 	awaited map[partID][]*peer // the peer that was asked, then the others that offered the part
@@ -47,7 +48,7 @@ type partID struct {
 func newFetcher(state func() *comet.RoundState, bringer func(*Notice) *peer) *fetcher {
 	return &fetcher{
 		state: state, bringer: bringer, awaited: map[partID][]*peer{},
-		expects: func(*Notice, []*peer) bool { return false }, brings: func(int64) bool { return false },
+		expects: func(*Notice, []*peer) bool { return false }, ordered: func(int64) bool { return false },
 	}
 }
 
@@ -59,18 +60,16 @@ func (f *fetcher) offered(notice *Notice, from *peer) {
 	if !lacks(f.state(), id) {
 		return
 	}
-	bringer := f.bringer(notice)
+	bringer, ordered := f.bringer(notice), f.ordered(id.height)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	// A node that is so far behind has ordered the whole block already, by package catchup.
-	ordered := from.listed && from.state().GetHeight() > id.height+2 && !f.brings(id.height)
 	switch line := f.awaited[id]; {
 	case !from.listed || line == nil && len(f.awaited) >= maxAwaited:
 		from.request(id)
 	case line == nil && bringer != nil:
 		f.await(id, []*peer{bringer, from}, slowWaits, func(line []*peer) bool { return f.expects(notice, line) || isDelivering(line) })
 	case line == nil && ordered:
-		f.await(id, []*peer{from, from}, slowWaits/2, func([]*peer) bool { return true })
+		f.await(id, []*peer{from, from}, slowWaits/2, func([]*peer) bool { return f.ordered(id.height) })
 	case line == nil:
 		from.request(id)
 		f.await(id, []*peer{from}, slowWaits, isDelivering)

@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cometbft/cometbft/consensus"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/p2p/mock"
@@ -43,7 +42,6 @@ func (w *wire) count() int {
 
 func newPeer(listed bool) (*peer, *wire) {
 	w := &wire{Peer: mock.NewPeer(nil)}
-	w.Set(cmttypes.PeerStateKey, consensus.NewPeerState(w))
 	return &peer{Peer: w, listed: listed, sending: func(*peer, proto.Message) bool { return false }}, w
 }
 

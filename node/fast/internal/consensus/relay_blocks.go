@@ -198,6 +198,12 @@ func (r *relay) sends(height int64, round int32, p *peer) bool {
 	return b != nil && (isAmong(b.readers, p) || isAmong(b.takers, p))
 }
 
+func (r *relay) brings(height int64) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.heights[height] != nil && len(r.heights[height].blocks) > 0
+}
+
 // bringer returns the peer from which an offered part has come or should be coming, or nil.
 func (r *relay) bringer(offer *Notice) *peer {
 	r.mu.Lock()

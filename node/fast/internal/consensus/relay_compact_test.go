@@ -246,7 +246,7 @@ func TestANodeThatIsFarBehindFirstWaitsForTheBlockThatItHasOrdered(t *testing.T)
 	synctest.Test(t, func(t *testing.T) {
 		f, _, _, _, offer := offering(t)
 		far, w := newPeer(true)
-		far.state().ApplyNewRoundStepMessage(&comet.NewRoundStepMessage{Height: 8, Step: 1})
+		f.ordered = func(int64) bool { return true }
 		f.offered(offer, far)
 		f.offered(offer, far)
 		time.Sleep(2 * answerTime)

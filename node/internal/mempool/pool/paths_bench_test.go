@@ -40,25 +40,37 @@ func (d *distant) Receive(e p2p.Envelope) {
 	}
 }
 
-// BenchmarkGossipByTwoPaths times payments from two entries to a node that is two hops from each, by different peers, and three by the other.
+// BenchmarkGossipByTwoPaths times payments to a node that has two peers. Each of those has an entry node to itself.
+// If a third entry sends to both, each peer's offers include some that the other is bringing.
 func BenchmarkGossipByTwoPaths(b *testing.B) {
+	b.Run("apart", func(b *testing.B) { gossipByTwoPaths(b, 2) })
+	b.Run("shared", func(b *testing.B) { gossipByTwoPaths(b, 3) })
+}
+
+func gossipByTwoPaths(b *testing.B, entryCount int) {
 	const each, gap = 1000, 5 * time.Millisecond
 	var waits []time.Duration
 	for b.Loop() {
-		far, entries, ways := newDistant(b), []*distant{newDistant(b), newDistant(b)}, []*distant{newDistant(b), newDistant(b)}
-		connect(ways[0].Switch, ways[1].Switch)
-		var txs [][]byte
-		for i := range uint64(2 * each) {
-			txs = append(txs, pay(b, 1+i%2, i/2))
+		far, ways := newDistant(b), []*distant{newDistant(b), newDistant(b)}
+		line(ways[0].member, far.member, ways[1].member, ways[0].member)
+		var entries []*distant
+		for i := range entryCount {
+			entries = append(entries, newDistant(b))
+			for j, way := range ways {
+				if i == j || i == len(ways) {
+					line(entries[i].member, way.member)
+				}
+			}
 		}
-		for i := range entries {
-			line(entries[i].member, ways[i].member, far.member)
+		var txs [][]byte
+		for i := range each * entryCount {
+			txs = append(txs, pay(b, uint64(1+i%entryCount), uint64(i/entryCount)))
 		}
 		sent, began := map[ID]time.Time{}, time.Now()
 		for next := 0; next < len(txs) || len(sent) > 0; time.Sleep(time.Millisecond) {
-			for ; next < len(txs) && time.Since(began) > time.Duration(next/2)*gap; next++ {
+			for ; next < len(txs) && time.Since(began) > time.Duration(next/entryCount)*gap; next++ {
 				sent[IDOf(txs[next])] = time.Now()
-				entries[next%2].submit(txs[next])
+				entries[next%entryCount].submit(txs[next])
 			}
 			for id, at := range sent {
 				if far.holds(id) {
