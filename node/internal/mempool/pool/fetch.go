@@ -82,11 +82,6 @@ func (r *Reactor) expire(p *peer, now time.Time) {
 func (r *Reactor) release(id ID, p *peer) {
 	if delete(p.asked, id); r.fetching[id] == p {
 		delete(r.fetching, id)
-		for _, other := range r.peers {
-			if len(other.offered) > 0 && other.offered[0] == id {
-				other.hurry()
-			}
-		}
 	}
 }
 
