@@ -8,6 +8,8 @@
 
 **Fix.** A peer is waited for while its parts keep coming, and a configured supplier has 8 s. The feeder orders nothing that the relay is bringing, and consensus waits for what the feeder has ordered. A part stays outside the queue until the link can take it, and is dropped if the peer has moved on. Ordered blocks are compressed.
 
+The first version of this fix kept expecting a compact block of a peer that had long forgotten it, which cost a paused node 2 s at each of eight heights. A run with a pause showed that.
+
 **Cost.** A configured peer that is connected and withholds a block costs a node that is behind up to 1.6 s at that height. One that keeps sending other parts can hold a part up for 3.2 s. Strangers are waited for no longer than before.
 
-**Tests.** `TestASlowLinkIsWaitedForWhileItDeliversButNotForEver`, `TestAPartThatWaitsForASlowLinkIsDroppedOnceThePeerHasMovedOn`, `TestANodeThatIsFarBehindFirstWaitsForTheBlockThatItHasOrdered`, and those in `catchup/feeder_test.go`.
+**Tests.** `TestASlowLinkIsWaitedForWhileItDeliversButNotForEver`, `TestAPartThatWaitsForASlowLinkIsDroppedOnceThePeerHasMovedOn`, `TestABlockIsNoLongerExpectedOfAPeerThatHasMovedFarOn`, `TestANodeThatIsFarBehindFirstWaitsForTheBlockThatItHasOrdered`, and those in `catchup/feeder_test.go`.

@@ -41,7 +41,7 @@ func Pack(message Message) []byte {
 	return encoder.EncodeAll(encoded, nil)
 }
 
-// Unpack can take twelve times as much memory as [MaxBytes] for a list of empty items, so it is not for a stranger's bytes.
+// Unpack can take dozens of times as much memory as [MaxBytes] for a list of empty items, so it is not for a stranger's bytes.
 func Unpack(packed []byte, into Message) error {
 	encoded, err := decoder.DecodeAll(packed, nil)
 	if err != nil {

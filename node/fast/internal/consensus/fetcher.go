@@ -67,7 +67,7 @@ func (f *fetcher) offered(notice *Notice, from *peer) {
 	case !from.listed || line == nil && len(f.awaited) >= maxAwaited:
 		from.request(id)
 	case line == nil && bringer != nil:
-		f.await(id, []*peer{bringer, from}, slowWaits, func(line []*peer) bool { return f.expects(notice, line) || isDelivering(line) })
+		f.await(id, []*peer{bringer, from}, slowWaits, func(line []*peer) bool { return f.expects(notice, line) || f.ordered(id.height) || isDelivering(line) })
 	case line == nil && ordered:
 		f.await(id, []*peer{from, from}, slowWaits/2, func([]*peer) bool { return f.ordered(id.height) })
 	case line == nil:

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"sync"
 
@@ -198,10 +199,18 @@ func (r *relay) sends(height int64, round int32, p *peer) bool {
 	return b != nil && (isAmong(b.readers, p) || isAmong(b.takers, p))
 }
 
+// keeps is false of a peer that can no longer complete a block, as when this node has been paused.
+func (p *peer) keeps(height int64) bool {
+	return p.IsRunning() && p.state().GetHeight() <= height+behind
+}
+
 func (r *relay) brings(height int64) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.heights[height] != nil && len(r.heights[height].blocks) > 0
+	h := r.heights[height]
+	return h != nil && slices.ContainsFunc(slices.Collect(maps.Values(h.blocks)), func(b *block) bool {
+		return b.contents != nil || b.source == nil || b.source.keeps(height)
+	})
 }
 
 // bringer returns the peer from which an offered part has come or should be coming, or nil.

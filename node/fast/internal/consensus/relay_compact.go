@@ -82,18 +82,17 @@ func (r *relay) expects(offer *Notice, offerers []*peer) bool {
 	if b == nil || b.contents != nil || b.source == nil {
 		return false
 	}
-	if b.drafts[b.source.ID()] != nil && b.source.IsRunning() && b.source.Status().RecvMonitor.Idle < answerTime {
+	if b.drafts[b.source.ID()] != nil && b.source.keeps(offer.Height) && b.source.Status().RecvMonitor.Idle < answerTime {
 		return true // its answer is on a link that moves
 	}
+	sends := func(p *peer) bool { return p.takesCompact.Load() && p.keeps(offer.Height) }
 	others := slices.DeleteFunc(slices.Clone(offerers), func(p *peer) bool { return p == b.source })
-	if i := slices.IndexFunc(others, (*peer).sendsCompact); i >= 0 && b.second == nil {
+	if i := slices.IndexFunc(others, sends); i >= 0 && b.second == nil {
 		b.second = others[i]
 		b.second.requestWhole(offer.Height, offer.Round)
 	}
-	return b.second != nil && b.second.sendsCompact() || len(others) == 0 && b.source.sendsCompact()
+	return b.second != nil && sends(b.second) || len(others) == 0 && sends(b.source)
 }
-
-func (p *peer) sendsCompact() bool { return p.takesCompact.Load() && p.IsRunning() }
 
 // answer sends a taker what it missed, or the parts, once each.
 func (r *relay) answer(request *Notice, from *peer) {

@@ -160,6 +160,21 @@ func TestWhatIsMissingFromACompactBlockIsSentOnce(t *testing.T) {
 	require.Never(t, func() bool { return h.sender.peers[0].Peer.(*wire).count() > 0 }, 50*time.Millisecond, time.Millisecond)
 }
 
+// A node that was paused reads compact blocks whose senders have forgotten them.
+func TestABlockIsNoLongerExpectedOfAPeerThatHasMovedFarOn(t *testing.T) {
+	txs := randomTxs(100)
+	h := newHop(t, txs, holding(txs), holding(txs[1:]))
+	h.forth(2)
+	for _, height := range []int64{5 + behind, 6 + behind} {
+		for _, p := range h.receiver.peers {
+			p.takesCompact.Store(true)
+			p.state().ApplyNewRoundStepMessage(&comet.NewRoundStepMessage{Height: height, Step: 1})
+		}
+		require.Equal(t, height == 5+behind, h.receiver.brings(5))
+		require.Equal(t, height == 5+behind, h.receiver.expects(&Notice{Height: 5}, h.receiver.peers))
+	}
+}
+
 func TestABlockThatIsRebuiltWronglyIsNeverUsedAndComesInParts(t *testing.T) {
 	txs := randomTxs(1000)
 	colliding := holding(txs)
