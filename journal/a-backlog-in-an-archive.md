@@ -21,7 +21,7 @@ They had four cores in all. Times are from the relayer's waking, and are for the
 **In finding our chain's packets.** The relayer sought them by height, as suits a stock index. But a fast node prunes its index with its blocks, and one that has state-synced never had them.
 The archive then answers only a search that names a sequence. So each walk read the description of every pruned block, 20 to a round trip, found nothing for ten seconds, and failed at its first search by height.
 No single search ran meanwhile. Then 200 ran, oldest first, and the next walk began. A packet's deadline is unknown until it is found, so the urgent ones could not go first.
-With 500 blocks to read in place of 2,100, *busy* took 47 s, which is why short scenarios never showed it.
+With 500 blocks to read in place of 2,100, and 50 ms to wait for each answer, *busy* took 47 s. It has had no sound run since.
 
 These were not the cause:
 
@@ -64,10 +64,13 @@ All but the last were measured together, and not one by one: a run takes five mi
 | Seconds from waking | Steal | The last receipt | Half settled | 90% | All | Most time to spare, of a packet that was refunded | Audit |
 |---|---|---|---|---|---|---|---|
 | *long*, before | 1% | 162 | 34 | 141 | 175 | 158 | **Failed** |
+| *long*, all, with that day's newer nodes | 2.5% | 31 | 36 | 43 | **43.5** | 29 | Passed |
+| *long*, all, while a compiler took the same cores | 2% | 56 | 67 | 81 | 82 | 47 | Passed |
+| *far*, before | Not kept | Over 119 | | | **Stopped after 127,** with 1,800 left | 123 | Not run |
 | *far*, all but the last change | 2% | 35 | 37 | 44 | 45 | 35 | Passed |
 | *far*, all | 2% | 25 | 30 | 40 | 42 | 23 | Passed |
 
-In the last run the linked chain's thread was 95% busy from 17 s to 33, and about half busy before and after. At the start, finding 5,000 packets took 14 s, at 200 to 700 a second, while the other three cores were nearly full.
+So it ends at 1.4 times the limit, with little slack under 45 s. In the last run the linked chain's thread was 95% busy from 17 s to 33, and about half busy before and after. At the start, finding 5,000 packets took 14 s, at 200 to 700 a second, while the other three cores were nearly full.
 At the end, the acknowledgements for our chain waited for their proofs, which a busy stock node gives at 100 a second.
 
 ## What was weighed
@@ -88,3 +91,10 @@ With six links, four couriers made 307 calls a second of it and six relayers 112
 
 - One listing of the channels now serves five passes, for five seconds at most. A failure, a closing or another endpoint's turn ends it. So a new channel is noticed up to 5 s later, and so is a closing at the other end, as if the endpoint lagged.
 - A pass takes the header that the same endpoint has given to anybody in the last 200 ms.
+
+| Calls a second to one chain, at 6 packets a second; two runs each | Before | After |
+|---|---|---|
+| A relayer | 23.4, 23.9 | 20.0, 20.0 |
+| A rescuer of six routes, with nothing to rescue | 47.2, 47.3 | 29.4, 28.8 |
+
+The validator's CPU was not measured again. Most of a rescuer's remaining calls list commitments and receipts, which each direction reads for itself. One reading for both would halve them.
