@@ -50,7 +50,9 @@ func newRelaying(t *testing.T) *relaying {
 func (r *relaying) sent() (counts []int) {
 	for _, p := range r.peers {
 		w := p.Peer.(*wire)
+		w.mu.Lock()
 		counts, w.sent = append(counts, len(w.sent)), nil
+		w.mu.Unlock()
 	}
 	return counts
 }
