@@ -27,7 +27,11 @@ The last found the most. With blocks of 50 ms, a test that says "at height 4" ha
 | `TestWhatIsSyncedHasItsNameSyncedToo` | The same. After a snapshot, the second start makes a table in the snapshots' list, which the SDK opens by itself. The test left out that database's journals, and not its tables. | It leaves out both. Snapshots can be made again, and a start drops them if their list is damaged. |
 | `TestAnOutgoingStockValidatorStaysUntilTheNewSetHasItsLastBlock` | That it would freeze the heir in the one second between the swap and L. | The old validator waits in the swap's block until the heir is frozen. |
 | `TestANodeJoinsAStalledChainAndSurvivesACrashJustAfter`, and the two `TestAJoinerOutlives…BeforeItsArchive` | That they would kill one of two validators within 50 ms of a commit. A little later the other has precommitted the next block, and cannot know that nobody committed it. So it rightly does not say that the chain has stalled, and the joiner is never ready. With the kill at any moment, 3 runs of 24 of the first hung, each with that precommit in the sign state. The other two were not seen to fail. | The validator is paused first, and killed once the other says that the chain has stalled. If that has precommitted, the paused one finishes the block. |
+| `TestANodeThatIsAloneGoesOnThoughAClientAsksForABadOldState` | That only a client reads the block of the table that it damages. The next snapshot does too, and the test had to end before the node acted on that. The first guess was that a later block rebalances the tree onto it. But with blocks of a second it failed more often, and with no snapshots three nodes of three reached height 170. | It takes no snapshots. |
+| `TestAThreadsStateFollowsWhateverItsNameIs` | That its goroutine stays on one thread. This is by reading: it never failed. | It locks the thread. |
 
 ## What was left
+
+A node that is alone condemns its state if a snapshot meets damage that no block needs, and then waits for a peer. It does not scrub for just that reason.
 
 `TestAWrongExecutionsResultsAreNotServedAfterAStockBinarysRollback` failed once, with fourteen tests and a build on five cores. Its follower executed four blocks a second, and never became ready. That looks like the starved joiners of [H9](bug-H9-tests-on-a-noisy-host.md), and was not examined further.

@@ -133,6 +133,8 @@ func TestANodeThatIsAloneGoesOnThoughAClientAsksForABadOldState(t *testing.T) {
 	validator := newNetwork(t, 1, 0)[0]
 	const old = 60 // apart from the versions that are read at a start
 	validator.useStore(node.StockStore)
+	// The damaged block of the table also has nodes that the latest tree still uses, and a snapshot would read them.
+	validator.snapshotEvery = 1000 * snapshotEvery
 	for _, height := range []int64{80, 82} { // the second start moves the journal to a table
 		start(validator)
 		validator.awaitReady(height)
