@@ -35,7 +35,25 @@ Two more showed on real nodes. Two quick blocks set the capacity at 5,337 where 
 
 ## On real nodes
 
-[B161](bug-B161-a-long-queue-for-small-blocks.md) has the figures for chains of small blocks.
+[B161](bug-B161-a-long-queue-for-small-blocks.md) has the figures for chains of small blocks, and [B196](bug-B196-reminders-doubled-the-queue.md) for a peak.
+
+These are `overload.toml` on five cores, with one old and one new validator of **one** core each. Each is one run, and every audit passed. Builds shared the cores during the first five. The last four have other work on main too, and were given the capacity: 4,600 and 1,950.
+
+| Node; times offered | Code | Committed | Admitted: median, slowest, s | Slowest refusal, s | Steal |
+|---|---|---|---|---|---|
+| Fast; 1.8 | f34227ae | 54% | 3.0, 13.1 | 7.1 | 0% |
+| Fast; 1.9 | The budget alone | 77% | 3.4, 14.1 | 2.8 | 1% |
+| Fast; 2 | And a first form of this door | 78% | 3.5, 9.6 | 2.8 | 2% |
+| Standard; 2, with no handoff in it | f34227ae | 91% | 6.1, 14.6 | 0.6 | 2% |
+| Standard; 2 | That first form | 82% | 3.7, 8.7 | 0.5 | 2% |
+| Fast; 1.6 of 2 | 736cc515 | 62% | 2.4, **14.5** | 4.7 | 4% |
+| Standard; 2 | 736cc515 | 75% | 3.4, **11.6** | 0.8 | 4% |
+| Fast; 1.8 of 10 | 736cc515 | 50% | 3.0, **18.4** | 6.4 | 0% |
+| Standard; 5.1 of 10. Seven packets were refunded. | 736cc515 | 69% | 5.2, **12.5** | 8.4 | 1% |
+
+**The 5 s is missed in every run, and no gain is shown in the slowest wait.** The worst came as the joiner caught up and took over, when the rate fell to a third or a half. In the last 15 s of the two final fast runs the slowest waited 2.4 to 4.1 s, and in the standard run at twice the capacity 5.8 to 6.9. One earlier run was traced at the handoff, and the final ones were not.
+
+`full-mempools.toml` on standard nodes, side by side with f34227ae, gave a slowest wait of 58.3 s against 60.9, and 19,032 refusals against 18,381.
 
 ## What stands in the way
 
