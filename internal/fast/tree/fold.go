@@ -61,7 +61,7 @@ func (e *editor) foldChunk(n *node) (*node, error) {
 	of := &loan{address: address{hash: n.hash}, base: appendChecksum(cutChecksum(base))}
 	of.until.Store(e.version)
 	a := newAmendment(n, n.hash, of, e.version)
-	e.cost.grown, e.cost.loans = e.cost.grown+a.ownBytes()+of.memoryBytes(), append(e.cost.loans, of)
+	e.cost.grown += a.ownBytes() + of.memoryBytes()
 	return a.stub, nil
 }
 

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 )
@@ -16,9 +18,9 @@ import (
 // keyAfter lies between two numbered keys.
 func keyAfter(i, suffix int64) []byte { return fmt.Appendf(numberedKey(i), "+%04d", suffix) }
 
-func openInEvery(t *testing.T, db *DB, keys, step int64) Manifest {
+func openInEachChunk(t *testing.T, db *DB, keys int64) Manifest {
 	var edits []Edit
-	for i := int64(9); i < keys; i += step {
+	for i := int64(9); i < keys; i += maxTips {
 		edits = append(edits, Edit{keyAfter(i, db.Latest().Version), []byte("100 coins")})
 	}
 	require.NoError(t, db.Tree("a").Write(edits))
@@ -29,7 +31,7 @@ func TestABatchOfNewKeysLeavesNoNodesWithinAChunk(t *testing.T) {
 	t.Parallel()
 	const chunks = 32
 	db := builtStore(t, chunks*maxTips)
-	require.NoError(t, holds(db, openInEvery(t, db, chunks*maxTips, maxTips)))
+	require.NoError(t, holds(db, openInEachChunk(t, db, chunks*maxTips)))
 	require.EqualValues(t, 4*chunks-1, countNodes(db.Tree("a").root), "each chunk has become two")
 	for i := range int64(chunks * maxTips) {
 		require.NoError(t, db.Tree("a").Set(numberedKey(i), []byte("later")))
@@ -62,6 +64,34 @@ func TestWhatIsFoldedAgainAndAgainIsCountedAboutOnce(t *testing.T) {
 	}
 }
 
+func TestABaseThatNoVersionHasIsFreeBeforeAnyCheckpoint(t *testing.T) {
+	t.Parallel()
+	const keys = 16 * maxTips
+	db := noisyStore(t, newMemoryFolder(), keys, Options{CheckpointInterval: 1000, KeepRecent: 1})
+	openInEachChunk(t, db, keys)
+	base := weak.Make(&amendable(db.Tree("a").root.toward(numberedKey(9))).amendment.of.base[0])
+	for range 3 {
+		openInEachChunk(t, db, keys)
+	}
+	runtime.GC()
+	require.Nil(t, base.Value())
+}
+
+func TestACheckpointKeepsTheSuccessorOfAFoldedChunkThatALaterVersionHas(t *testing.T) {
+	t.Parallel()
+	const keys = 4 * maxTips
+	db := noisyStore(t, newMemoryFolder(), keys, Options{CheckpointInterval: 1000})
+	folded := must(db.View(openInEachChunk(t, db, keys).Version))
+	require.NoError(t, db.Tree("a").Set(numberedKey(9), []byte("later")))
+	must(db.Commit())
+	require.NoError(t, db.checkpointAndPrune(folded))
+	next := amendable(db.Tree("a").root.toward(numberedKey(9))).amendment.of.successor.Load()
+	runtime.GC()
+	lent := db.checkpoints[len(db.checkpoints)-1].lent.Value()
+	require.Equal(t, new(next.appendTo(nil)), lent)
+	runtime.KeepAlive(db)
+}
+
 func TestAChunkOfLargeValuesStaysAsNodes(t *testing.T) {
 	t.Parallel()
 	db := builtStore(t, 4*maxTips)
@@ -76,7 +106,7 @@ func TestNoCheckpointKeepsAFoldedValueThatChangedInMemory(t *testing.T) {
 	t.Parallel()
 	dir := newMemoryFolder()
 	db := noisyStore(t, dir, 4*maxTips, Options{})
-	saved := openInEvery(t, db, 4*maxTips, maxTips)
+	saved := openInEachChunk(t, db, 4*maxTips)
 	must(db.latest().Tree("a").Get(keyAfter(9, 1)))[0] ^= 8
 	require.ErrorIs(t, db.Checkpoint(), errChangedInMemory)
 	require.NoError(t, db.Close())

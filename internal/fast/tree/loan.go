@@ -31,6 +31,7 @@ func (l *loan) memoryBytes() int64 { return 208 + int64(cap(l.outline)+cap(l.bas
 
 // loans are those that the store's own versions have taken, and that no checkpoint has ended yet. A version that is
 // replayed for a query needs none listed: it rests on one checkpoint, and ends with that.
+// A folded chunk's is listed only once it has a successor. Until then it needs nothing on the disk, and the list would keep its base in memory.
 type loans struct {
 	taking sync.RWMutex
 	mu     sync.Mutex

@@ -147,6 +147,9 @@ func (ps *patches) announce(saved savedAmendment) {
 	ps.chunks.cache.add(entry{label: saved.root.as(asExcerpt), bytes: saved.excerpt})
 	_, outline := saved.excerpt.parts()
 	saved.of.successor.Store(&successor{saved.root.address, outline, saved.stale})
+	if saved.of.base != nil {
+		ps.chunks.loans.take(func() []*loan { return []*loan{saved.of} })
+	}
 }
 
 func (ps *patches) write() error {
