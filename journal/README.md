@@ -1293,10 +1293,11 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [B185. The view's redirect shut browsers out](bug-B185-the-views-redirect-shut-browsers-out.md)
 - [B188. On CUBIC, joiners never reached the tip](bug-B188-a-replay-that-never-ended.md)
 - [B195. A peer's votes could wait for the pool's disk](bug-B195-votes-waited-for-the-pools-disk.md)
-- [B210. The index's pruning read all that it had ever deleted](bug-B210-pruning-read-all-that-it-had-deleted.md)
 - [B196. Peers' reminders doubled the queue, and began refusals in a peak](bug-B196-reminders-doubled-the-queue.md)
+- [B210. The index's pruning read all that it had ever deleted](bug-B210-pruning-read-all-that-it-had-deleted.md)
 - [B215. A full link was offered the whole pool](bug-B215-a-full-link-was-offered-the-whole-pool.md)
 - [B216. Copies of blocks kept a node behind](bug-B216-copies-kept-a-node-behind.md)
 - [B225. Tests that took one order of events for the only one](bug-B225-tests-that-assumed-an-order.md)
 - [B235. A fault that was aimed at the handoff struck an arming that was withdrawn](bug-B235-a-fault-struck-an-arming-that-was-withdrawn.md)
 - [B236. The audit passed an early code 0, and honest proposals that were invalid](bug-B236-the-audit-missed-an-early-yes-and-invalid-proposals.md)
+- [B245. Every folded chunk stayed in memory until the next checkpoint](bug-B245-folded-chunks-kept-until-a-checkpoint.md)
