@@ -29,6 +29,7 @@ The last found the most. With blocks of 50 ms, a test that says "at height 4" ha
 | `TestANodeJoinsAStalledChainAndSurvivesACrashJustAfter`, and the two `TestAJoinerOutlives…BeforeItsArchive` | That they would kill one of two validators within 50 ms of a commit. A little later the other has precommitted the next block, and cannot know that nobody committed it. So it rightly does not say that the chain has stalled, and the joiner is never ready. With the kill at any moment, 3 runs of 24 of the first hung, each with that precommit in the sign state. The other two were not seen to fail. | The validator is paused first, and killed once the other says that the chain has stalled. If that has precommitted, the paused one finishes the block. |
 | `TestANodeThatIsAloneGoesOnThoughAClientAsksForABadOldState` | That only a client reads the block of the table that it damages. The next snapshot does too, and the test had to end before the node acted on that. The first guess was that a later block rebalances the tree onto it. But with blocks of a second it failed more often, and with no snapshots three nodes of three reached height 170. | It takes no snapshots. |
 | `TestAThreadsStateFollowsWhateverItsNameIs` | That its goroutine stays on one thread. This is by reading: it never failed. | It locks the thread. |
+| `TestARecoveryThatCouldLoseABlockOrForkIsRefused` | That its package had only just begun. It dated the stall from then, and the genesis from now, so on a slow run the genesis was late enough. A full run showed it. | Both count from the same moment. |
 
 ## What was left
 

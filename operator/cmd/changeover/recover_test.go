@@ -54,7 +54,7 @@ func TestARecoveryThatCouldLoseABlockOrForkIsRefused(t *testing.T) {
 
 	refused("could double-sign", export, stalled, "--chain-id", id)
 	refused("IBC's heights would go back", export, stalled, "--chain-id", "unnumbered")
-	refused("must not go back", export, stalled, "--genesis-time", time.Now().Add(-time.Hour).Format(time.RFC3339))
+	refused("must not go back", export, stalled, "--genesis-time", testsBegan.Add(-time.Hour).Format(time.RFC3339))
 	refused("is no time", export, stalled, "--genesis-time", "noon")
 	refused("in one way", export, stalled, "--list", "roster.txt")
 	refused("has not stalled", export, stalled, "--node", lostsettest.Node{Chain: id, Height: height + 9, Time: time.Now().Add(time.Hour)}.Serve(t))
