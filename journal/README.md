@@ -1301,3 +1301,4 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [B235. A fault that was aimed at the handoff struck an arming that was withdrawn](bug-B235-a-fault-struck-an-arming-that-was-withdrawn.md)
 - [B236. The audit passed an early code 0, and honest proposals that were invalid](bug-B236-the-audit-missed-an-early-yes-and-invalid-proposals.md)
 - [B245. Every folded chunk stayed in memory until the next checkpoint](bug-B245-folded-chunks-kept-until-a-checkpoint.md)
+- [B240. One proposer's block of empty transactions could exhaust the nodes that relay it](bug-B240-a-block-of-empty-transactions.md)

@@ -9,7 +9,11 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/node/internal/mempool/pool"
+	"example.org/changeover/node/internal/undecoded"
 )
+
+// mostItems bounds a compact block's transactions, signatures and evidence together. An empty one has two bytes, and takes hundreds for each peer.
+const mostItems = 1 << 17
 
 // shortID names a transaction in one block. With 15,000 in the block and 100,000 in the pool, one block in 200,000 has a collision.
 type shortID [6]byte
@@ -39,11 +43,18 @@ type contents struct {
 	ids   []pool.ID // zero for each that is missing
 }
 
-// contentsOf returns nil if the parts are no block, or a small one.
+var blockLists = append(undecoded.EvidenceLists(3), undecoded.Path{2, 1}, undecoded.Path{4, 4})
+
+func decode(encoded []byte, into *cmtproto.Block) bool {
+	items, err := undecoded.Count(encoded, blockLists...)
+	return err == nil && items <= mostItems && into.Unmarshal(encoded) == nil
+}
+
+// contentsOf returns nil if the parts are no block, a small one, or one of too many items.
 func contentsOf(parts *cmttypes.PartSet) *contents {
 	var block cmtproto.Block
 	encoded := make([]byte, parts.ByteSize())
-	if _, err := io.ReadFull(parts.GetReader(), encoded); err != nil || len(encoded) < smallPart || block.Unmarshal(encoded) != nil {
+	if _, err := io.ReadFull(parts.GetReader(), encoded); err != nil || len(encoded) < smallPart || !decode(encoded, &block) {
 		return nil
 	}
 	c := &contents{txs: block.Data.Txs, ids: make([]pool.ID, len(block.Data.Txs))}
@@ -72,7 +83,7 @@ func (c *contents) compact(s salt, has func(pool.ID) bool) *Compact {
 
 // expand takes what it can from the message and from the transactions at hand.
 func expand(message *Compact, s salt, atHand func(yield func(pool.ID, []byte) bool)) *contents {
-	count := len(message.Ids) / len(shortID{})
+	count := min(len(message.Ids)/len(shortID{}), mostItems)
 	c, places := &contents{frame: message.Frame, txs: make([][]byte, count), ids: make([]pool.ID, count)}, make(map[shortID]int, count)
 	for i, included := 0, message.Txs; i < count; i++ {
 		if short := shortID(message.Ids[i*len(shortID{}):]); short != (shortID{}) {
@@ -130,7 +141,7 @@ func (c *contents) fill(txs [][]byte) {
 // parts returns nil unless they are the very ones that the proposer signed for. All safety rests on this.
 func (c *contents) parts(signed cmttypes.PartSetHeader) *cmttypes.PartSet {
 	var block cmtproto.Block
-	if block.Unmarshal(c.frame) != nil {
+	if !decode(c.frame, &block) {
 		return nil
 	}
 	if block.Data.Txs = c.txs; block.Size() > int(signed.Total)*int(cmttypes.BlockPartSizeBytes) {

@@ -199,6 +199,23 @@ func TestABlockTooSmallOrTooNewForTheCompactFormGoesInParts(t *testing.T) {
 	}
 }
 
+// Any validator can propose one, and it would take a hundred times its size for each peer.
+func TestABlockOfCountlessEmptyItemsIsNotTakenApart(t *testing.T) {
+	const countless = 2 * mostItems
+	for name, block := range map[string]*cmtproto.Block{
+		"transactions": {Data: cmtproto.Data{Txs: make([][]byte, countless)}},
+		"signatures":   {LastCommit: &cmtproto.Commit{Signatures: make([]cmtproto.CommitSig, countless)}},
+		"evidence":     {Evidence: cmtproto.EvidenceList{Evidence: make([]cmtproto.Evidence, countless)}},
+	} {
+		encoded, err := block.Marshal()
+		require.NoError(t, err)
+		parts := cmttypes.NewPartSetFromData(encoded, cmttypes.BlockPartSizeBytes)
+		require.True(t, contentsOf(parts) == nil, name)
+		require.True(t, (&contents{frame: encoded, txs: block.Data.Txs}).parts(parts.Header()) == nil, "%s, from a peer", name)
+	}
+	require.Equal(t, mostItems, len(expand(&Compact{Ids: make([]byte, countless*len(shortID{}))}, salt{}, held{}.Each).txs))
+}
+
 func TestAStrangerHasNoPartInCompactBlocks(t *testing.T) {
 	txs := randomTxs(100)
 	h := newHop(t, txs, holding(txs), holding(txs))
