@@ -1302,3 +1302,4 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [B236. The audit passed an early code 0, and honest proposals that were invalid](bug-B236-the-audit-missed-an-early-yes-and-invalid-proposals.md)
 - [B245. Every folded chunk stayed in memory until the next checkpoint](bug-B245-folded-chunks-kept-until-a-checkpoint.md)
 - [B240. One proposer's block of empty transactions could exhaust the nodes that relay it](bug-B240-a-block-of-empty-transactions.md)
+- [B250. On the slowest links, a joiner's turns ran out](bug-B250-a-turn-too-short-for-slow-links.md)

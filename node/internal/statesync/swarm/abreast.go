@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -24,6 +25,7 @@ type run struct {
 	count      int
 	changesets chan []byte
 	due        chan struct{} // closed once those before it have been applied
+	idle       atomic.Bool   // it has ended, or waits to be due
 	err        error         // set before changesets is closed
 }
 
@@ -33,18 +35,18 @@ func (c *Client) listedAbove(after int64, failed map[string]bool) []peer {
 }
 
 // askAbreast hands take the changesets above a height in their order, for as long as any source has them. An error comes with the peer that caused it.
-func (c *Client) askAbreast(ctx context.Context, sources []peer, after, last int64, take func([]byte) error) (culprit string, _ error) {
+func (c *Client) askAbreast(t *turn, sources []peer, after, last int64, take func([]byte) error) (culprit string, _ error) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(t.ctx)
 	defer cancel()
 	var runs []*run
-	for turn := 0; ; runs = runs[1:] {
-		for ; len(runs) < runsAbreast && after < last; turn++ {
+	for asked := 0; ; runs = runs[1:] {
+		for ; len(runs) < runsAbreast && after < last; asked++ {
 			if sources = slices.DeleteFunc(sources, func(p peer) bool { return p.Height <= after }); len(sources) == 0 {
 				break
 			}
-			p, first := sources[turn%len(sources)], after+1
+			p, first := sources[asked%len(sources)], after+1
 			after = min(after+runLength, last, p.Height)
 			r := &run{address: p.address, count: int(after - first + 1), changesets: make(chan []byte, runLength), due: make(chan struct{})}
 			asking.Go(func() { r.fetch(ctx, c.peers, first) })
@@ -53,7 +55,7 @@ func (c *Client) askAbreast(ctx context.Context, sources []peer, after, last int
 		if len(runs) == 0 {
 			return "", nil
 		}
-		if err := runs[0].apply(take); err != nil {
+		if err := runs[0].apply(t, runs[1:], take); err != nil {
 			if errors.Is(err, errLie) {
 				c.peers.shun(runs[0].address, err)
 			}
@@ -64,6 +66,7 @@ func (c *Client) askAbreast(ctx context.Context, sources []peer, after, last int
 
 func (r *run) fetch(ctx context.Context, peers *peers, first int64) {
 	defer close(r.changesets)
+	defer r.idle.Store(true)
 	left := r.count
 	r.err = peers.ask(ctx, r.address, PathChangesets, first, encodeCount(int64(left)), func(changeset []byte) error {
 		r.changesets <- changeset
@@ -71,6 +74,7 @@ func (r *run) fetch(ctx context.Context, peers *peers, first int64) {
 			return errEnough
 		}
 		if len(changeset) > maxSmallBytes { // so a run that is not due holds one large changeset at most
+			r.idle.Store(true)
 			select {
 			case <-r.due:
 			case <-ctx.Done():
@@ -80,15 +84,23 @@ func (r *run) fetch(ctx context.Context, peers *peers, first int64) {
 	})
 }
 
-func (r *run) apply(take func([]byte) error) error {
+// apply does not count the wait against the turn while most of the later runs are on their way too: it is then the link that is slow, not the peer.
+func (r *run) apply(t *turn, later []*run, take func([]byte) error) error {
 	close(r.due)
-	for range r.count {
-		changeset, came := <-r.changesets
-		if !came {
-			return cmp.Or(r.err, io.ErrUnexpectedEOF)
-		}
-		if err := take(changeset); err != nil {
-			return err
+	for left := r.count; left > 0; {
+		select {
+		case changeset, came := <-r.changesets:
+			if !came {
+				return cmp.Or(r.err, io.ErrUnexpectedEOF)
+			}
+			if err := take(changeset); err != nil {
+				return err
+			}
+			left--
+		case <-time.After(turnLimit / fullTurn):
+			if busy := slices.DeleteFunc(slices.Clone(later), func(other *run) bool { return other.idle.Load() }); 2*len(busy) > len(later) {
+				t.leave(t.limit)
+			}
 		}
 	}
 	return nil

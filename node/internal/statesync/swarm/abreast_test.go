@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -61,4 +62,56 @@ func TestChangesetsComeOverSeveralConnectionsIfOneIsSlow(t *testing.T) {
 			require.True(t, sound.abreast.Load() || other.abreast.Load(), "they all came over one connection")
 		})
 	}
+}
+
+// Runs that share a narrow link all take long, and so do those of large changesets. To give them up would throw away what they have brought.
+func TestRunsThatAreAllSlowAreNotGivenUp(t *testing.T) {
+	t.Parallel()
+	var link slowLink
+	var givenUp atomic.Bool
+	opened := make(chan struct{})
+	openLater := sync.OnceFunc(func() { time.AfterFunc(turnLimit+time.Second, func() { close(opened) }) })
+	c := newChain(t, 25)
+	source, joiner := c.validator(on(PathChangesets, func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+		request, _ := io.ReadAll(r.Body)
+		if r.Body = io.NopCloser(bytes.NewReader(request)); decodeCount(request, runLength+1) == runLength {
+			link.abreast.Store(true)
+			openLater()
+			select {
+			case <-opened:
+			case <-r.Context().Done():
+				givenUp.Store(true)
+			}
+		}
+		link.serve(w, r, honest)
+	})), c.member(false)
+	joiner.mustJoin(source)
+	source.shelf.status(20, time.Now(), true)
+	c.advance(150)
+	require.Zero(t, joiner.mustJoin(source).begun, "changesets will do")
+	require.True(t, link.abreast.Load(), "they all came over one connection")
+	require.False(t, givenUp.Load())
+}
+
+func TestAConnectionThatBringsOneChangesetInATurnIsSlow(t *testing.T) {
+	t.Parallel()
+	var dragging, abreast atomic.Bool
+	c := newChain(t, 25)
+	source, joiner := c.validator(on(PathChangesets, func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+		request, _ := io.ReadAll(r.Body)
+		count := decodeCount(request, runLength+1)
+		abreast.CompareAndSwap(false, count == runLength)
+		if dragging.Load() && !abreast.Load() {
+			request = encodeCount(1)
+			defer func() { _ = http.NewResponseController(w).Flush(); <-r.Context().Done() }()
+		}
+		r.Body = io.NopCloser(bytes.NewReader(request))
+		honest.ServeHTTP(w, r)
+	})), c.member(false)
+	joiner.mustJoin(source)
+	source.shelf.status(20, time.Now(), true)
+	c.advance(150)
+	dragging.Store(true)
+	require.Zero(t, joiner.mustJoin(source).begun, "changesets will do")
+	require.True(t, abreast.Load(), "they all came over one connection")
 }

@@ -96,11 +96,16 @@ func (c *Client) applyUpTo(ctx context.Context, last int64, hashes *appHashes) e
 		expects: func(p peer) bool { return p.listed && p.Height <= height && p.Fetching <= height },
 		ask: func(t *turn) error {
 			if goesAbreast(t) {
-				culprit, err := c.askAbreast(t.ctx, c.listedAbove(height, failed), height, last, func(changeset []byte) error { return apply(t, changeset) })
+				culprit, err := c.askAbreast(t, c.listedAbove(height, failed), height, last, func(changeset []byte) error { return apply(t, changeset) })
 				failed[culprit] = true
 				return err
 			}
 			var applied time.Time
+			defer func() {
+				if !applied.IsZero() && t.ctx.Err() != nil { // the slowest bring no second changeset within a turn
+					c.waited += slowAfter
+				}
+			}()
 			return c.peers.ask(t.ctx, t.address, PathChangesets, height+1, encodeCount(last-height), func(changeset []byte) error {
 				if !applied.IsZero() {
 					c.waited += time.Since(applied)

@@ -118,7 +118,10 @@ func takeTurn(ctx context.Context, address string, limit time.Duration, ask func
 
 // earn rewards the peer for an item, and gives back the time that the node has spent on it. No more than a whole turn can be saved up.
 func (t *turn) earn(arrived time.Time) {
-	left := min(t.limit, t.ends.Sub(arrived)+t.limit/fullTurn)
+	t.leave(min(t.limit, t.ends.Sub(arrived)+t.limit/fullTurn))
+}
+
+func (t *turn) leave(left time.Duration) {
 	t.ends = time.Now().Add(left)
 	t.timer.Reset(left)
 }
