@@ -423,6 +423,7 @@ The bugs that are open are in [the README](../README.md#known-issues), each with
 - [What a block costs, apart from its payments](the-cost-of-a-block.md)
 - [Rarer checkpoints, and a cheaper write](store-rarer-checkpoints.md)
 - [Room to collect, and folded chunks](store-room-to-collect.md)
+- [Internal review 39: the changes for speed](internal-review-39.md)
 
 ## Bugs
 
@@ -1300,6 +1301,6 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [B225. Tests that took one order of events for the only one](bug-B225-tests-that-assumed-an-order.md)
 - [B235. A fault that was aimed at the handoff struck an arming that was withdrawn](bug-B235-a-fault-struck-an-arming-that-was-withdrawn.md)
 - [B236. The audit passed an early code 0, and honest proposals that were invalid](bug-B236-the-audit-missed-an-early-yes-and-invalid-proposals.md)
-- [B245. Every folded chunk stayed in memory until the next checkpoint](bug-B245-folded-chunks-kept-until-a-checkpoint.md)
 - [B240. One proposer's block of empty transactions could exhaust the nodes that relay it](bug-B240-a-block-of-empty-transactions.md)
+- [B245. Every folded chunk stayed in memory until the next checkpoint](bug-B245-folded-chunks-kept-until-a-checkpoint.md)
 - [B250. On the slowest links, a joiner's turns ran out](bug-B250-a-turn-too-short-for-slow-links.md)

@@ -177,3 +177,7 @@ Interchain Security has its own way to turn a sovereign chain into a consumer, a
 *By the book* keeps the filter that ICS's example applications put on transactions. An *expert* removes it, and submits the
 handoff header to each counterparty. A script takes ICS's steps within 20 ms. Our rows leave out the earlier upgrade that adopts
 the module, which halts the chain once. [The journal](baseline.md) has the rest.
+
+## Before blocks had a budget and short ids
+
+`small-machines.toml` waited 40.9 s with a plain load and 627 s with a varied one, and [both audits failed](larkspur-at-its-peaks.md#two-cores-on-few-machines). On CUBIC, `consortium.toml` [committed about 500 a second](at-full-size-again.md). Under overload, admitted payments [waited 9 to 24 s](headroom.md), and two audits failed at 7 and 10 times the capacity.
