@@ -1304,3 +1304,4 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [B240. One proposer's block of empty transactions could exhaust the nodes that relay it](bug-B240-a-block-of-empty-transactions.md)
 - [B245. Every folded chunk stayed in memory until the next checkpoint](bug-B245-folded-chunks-kept-until-a-checkpoint.md)
 - [B250. On the slowest links, a joiner's turns ran out](bug-B250-a-turn-too-short-for-slow-links.md)
+- [B255. Slow peers that were in the majority set a joiner's pace](bug-B255-slow-peers-in-the-majority.md)

@@ -17,6 +17,8 @@ const (
 	slowAfter   = 2 * time.Second
 	runsAbreast = 12
 	runLength   = 4
+	// farFaster is by how many times runs that share a link do not differ in speed.
+	farFaster = 4
 )
 
 // A run is a few changesets that are on their way from one peer.
@@ -25,8 +27,10 @@ type run struct {
 	count      int
 	changesets chan []byte
 	due        chan struct{} // closed once those before it have been applied
-	idle       atomic.Bool   // it has ended, or waits to be due
-	err        error         // set before changesets is closed
+	began      time.Time
+	idleAt     atomic.Pointer[time.Time] // when it ended, or began to wait until it is due
+	received   atomic.Int64              // bytes
+	err        error                     // set before changesets is closed
 }
 
 // listedAbove leaves out strangers, since what they send would hold memory before it could be checked.
@@ -48,7 +52,7 @@ func (c *Client) askAbreast(t *turn, sources []peer, after, last int64, take fun
 			}
 			p, first := sources[asked%len(sources)], after+1
 			after = min(after+runLength, last, p.Height)
-			r := &run{address: p.address, count: int(after - first + 1), changesets: make(chan []byte, runLength), due: make(chan struct{})}
+			r := &run{address: p.address, began: time.Now(), count: int(after - first + 1), changesets: make(chan []byte, runLength), due: make(chan struct{})}
 			asking.Go(func() { r.fetch(ctx, c.peers, first) })
 			runs = append(runs, r)
 		}
@@ -66,15 +70,15 @@ func (c *Client) askAbreast(t *turn, sources []peer, after, last int64, take fun
 
 func (r *run) fetch(ctx context.Context, peers *peers, first int64) {
 	defer close(r.changesets)
-	defer r.idle.Store(true)
+	defer r.rest()
 	left := r.count
-	r.err = peers.ask(ctx, r.address, PathChangesets, first, encodeCount(int64(left)), func(changeset []byte) error {
+	r.err = peers.askCounting(ctx, r.address, PathChangesets, first, encodeCount(int64(left)), &r.received, func(changeset []byte) error {
 		r.changesets <- changeset
 		if left--; left == 0 {
 			return errEnough
 		}
 		if len(changeset) > maxSmallBytes { // so a run that is not due holds one large changeset at most
-			r.idle.Store(true)
+			r.rest()
 			select {
 			case <-r.due:
 			case <-ctx.Done():
@@ -84,7 +88,15 @@ func (r *run) fetch(ctx context.Context, peers *peers, first int64) {
 	})
 }
 
-// apply does not count the wait against the turn while most of the later runs are on their way too: it is then the link that is slow, not the peer.
+func (r *run) rest() { r.idleAt.CompareAndSwap(nil, new(time.Now())) }
+
+// speed is in bytes a second, over one second at least, since a burst says little.
+func (r *run) speed() float64 {
+	return float64(r.received.Load()) / max(1, cmp.Or(r.idleAt.Load(), new(time.Now())).Sub(r.began).Seconds())
+}
+
+// apply does not count the wait against the turn while most of the later runs are on their way too, and no other peer is far faster:
+// it is then the link that is slow, not the peer.
 func (r *run) apply(t *turn, later []*run, take func([]byte) error) error {
 	close(r.due)
 	for left := r.count; left > 0; {
@@ -98,7 +110,9 @@ func (r *run) apply(t *turn, later []*run, take func([]byte) error) error {
 			}
 			left--
 		case <-time.After(turnLimit / fullTurn):
-			if busy := slices.DeleteFunc(slices.Clone(later), func(other *run) bool { return other.idle.Load() }); 2*len(busy) > len(later) {
+			busy := slices.DeleteFunc(slices.Clone(later), func(other *run) bool { return other.idleAt.Load() != nil })
+			outruns := func(other *run) bool { return other.address != r.address && other.speed() > farFaster*r.speed() }
+			if 2*len(busy) > len(later) && !slices.ContainsFunc(later, outruns) {
 				t.leave(t.limit)
 			}
 		}

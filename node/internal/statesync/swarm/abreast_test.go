@@ -115,3 +115,32 @@ func TestAConnectionThatBringsOneChangesetInATurnIsSlow(t *testing.T) {
 	require.Zero(t, joiner.mustJoin(source).begun, "changesets will do")
 	require.True(t, abreast.Load(), "they all came over one connection")
 }
+
+// Runs are dealt out evenly, so slow peers that are in the majority would otherwise set the pace for good.
+func TestSlowPeersAreGivenUpIfAnotherIsFarFaster(t *testing.T) {
+	t.Parallel()
+	var link slowLink
+	var opened, givenUp atomic.Bool
+	slow := on(PathChangesets, func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+		request, _ := io.ReadAll(r.Body)
+		if r.Body = io.NopCloser(bytes.NewReader(request)); decodeCount(request, runLength+1) == runLength && !opened.Load() {
+			link.abreast.Store(true)
+			select {
+			case <-time.After(silenceLimit - time.Second):
+			case <-r.Context().Done():
+				givenUp.CompareAndSwap(false, !opened.Load())
+			}
+			opened.Store(true)
+		}
+		link.serve(w, r, honest)
+	})
+	c := newChain(t, 25)
+	first, second, fast, joiner := c.validator(slow), c.validator(slow), c.validator(on(PathChangesets, link.serve)), c.member(false)
+	joiner.mustJoin(first, second, fast)
+	first.shelf.status(20, time.Now(), true)
+	second.shelf.status(20, time.Now(), true)
+	fast.shelf.status(20, time.Now(), true)
+	c.advance(150)
+	require.Zero(t, joiner.mustJoin(first, second, fast).begun, "changesets will do")
+	require.True(t, givenUp.Load())
+}

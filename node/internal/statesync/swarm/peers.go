@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cometbft/cometbft/libs/log"
@@ -244,7 +245,12 @@ func (p *peers) shun(address string, lie error) {
 }
 
 // ask hands each frame of a peer's answer to take, which may keep any but a chunk. A peer that take finds to lie is shunned.
-func (p *peers) ask(ctx context.Context, address, path string, height int64, body []byte, take func([]byte) error) (err error) {
+func (p *peers) ask(ctx context.Context, address, path string, height int64, body []byte, take func([]byte) error) error {
+	return p.askCounting(ctx, address, path, height, body, new(atomic.Int64), take)
+}
+
+// askCounting adds the answer's bytes to received as they come.
+func (p *peers) askCounting(ctx context.Context, address, path string, height int64, body []byte, received *atomic.Int64, take func([]byte) error) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestLimit)
 	defer cancel()
 	silence := time.AfterFunc(silenceLimit, cancel)
@@ -266,7 +272,7 @@ func (p *peers) ask(ctx context.Context, address, path string, height int64, bod
 	if isBulky(path) {
 		most, buffer = maxLargeBytes, 64<<10
 	}
-	frames := bufio.NewReaderSize(watchedReader{response.Body, silence}, buffer)
+	frames := bufio.NewReaderSize(watchedReader{response.Body, silence, received}, buffer)
 	var frame []byte
 	for credited := path == PathStatus; err == nil; {
 		if path != PathChunks || cap(frame) > maxSmallBytes {
@@ -318,10 +324,13 @@ func (p *peers) isListed(address string) bool {
 // watchedReader puts off a timer for as long as bytes come.
 type watchedReader struct {
 	io.Reader
-	silence *time.Timer
+	silence  *time.Timer
+	received *atomic.Int64
 }
 
 func (w watchedReader) Read(into []byte) (int, error) {
 	w.silence.Reset(silenceLimit)
-	return w.Reader.Read(into)
+	n, err := w.Reader.Read(into)
+	w.received.Add(int64(n))
+	return n, err
 }
