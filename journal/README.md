@@ -1299,6 +1299,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [B215. A full link was offered the whole pool](bug-B215-a-full-link-was-offered-the-whole-pool.md)
 - [B216. Copies of blocks kept a node behind](bug-B216-copies-kept-a-node-behind.md)
 - [B225. Tests that took one order of events for the only one](bug-B225-tests-that-assumed-an-order.md)
+- [B227. On a stock node, `wait-tx` can miss a transaction (open)](bug-B227-wait-tx-can-miss-a-block.md)
 - [B235. A fault that was aimed at the handoff struck an arming that was withdrawn](bug-B235-a-fault-struck-an-arming-that-was-withdrawn.md)
 - [B236. The audit passed an early code 0, and honest proposals that were invalid](bug-B236-the-audit-missed-an-early-yes-and-invalid-proposals.md)
 - [B240. One proposer's block of empty transactions could exhaust the nodes that relay it](bug-B240-a-block-of-empty-transactions.md)

@@ -8,13 +8,25 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// daemonFunction is how every terminal runs the daemon. The SDK's wait-tx subscribes, without waiting for that, and then looks the transaction
+// up. A stock node publishes a block before it has indexed it, so both can miss. The transaction must still be in a block when the time is up.
+const daemonFunction = `daemon() {
+	if [[ ${2-} != wait-tx ]]; then command larkspurd "$@"; return; fi
+	local said
+	{ said=$(command larkspurd "$@" 2>&1 >&4); } 4>&1 && return
+	echo "$said" >&2
+	[[ $said =~ 'timed out waiting for transaction '([0-9A-F]+) ]] && command larkspurd query tx "${BASH_REMATCH[1]}" "${@:3}"
+}
+larkspurd() { daemon "$@"; }
+`
+
 // retryRefusals has do repeat the daemon's queries and transactions while a node says to, as a user would. On starved cores any node can fall behind.
 func (p *practice) retryRefusals() {
 	p.prelude = `larkspurd() {
 		if [[ $1 != query && $1 != tx ]]; then command larkspurd "$@"; return; fi
 		local piped= said
 		if [[ $2 == wait-tx ]]; then piped=$(cat); fi
-		until { said=$(command larkspurd "$@" 2>&1 >&3 <<< "$piped"); } 3>&1; do
+		until { said=$(daemon "$@" 2>&1 >&3 <<< "$piped"); } 3>&1; do
 			echo "$said" >&2
 			[[ $said =~ 'catching up'|'send it again' ]] || return 1
 			sleep 1

@@ -267,7 +267,7 @@ func (p *practice) do(commands string, machines ...string) string {
 	outputs := make([][]byte, len(machines))
 	for i, name := range machines {
 		group.Go(func() (err error) {
-			outputs[i], err = p.shell(p.prelude+commands, name).CombinedOutput()
+			outputs[i], err = p.shell(daemonFunction+p.prelude+commands, name).CombinedOutput()
 			return err
 		})
 	}
