@@ -27,7 +27,7 @@ The other changed tests are as strict, or went with their mechanism.
 
 ## Leads
 
-- **Unexplained:** in one full run of the tests, a rehearsal's gateway answered `channel not found` of a channel whose handshake had begun, until the link's opening gave up. Its logs were lost, and a dozen more openings passed. Other networks with the same chain id were then running on ports in the lab's range, and a gateway takes any such node at a joiner's port for its own. That would explain it, but so would a wrong answer.
+- **Unexplained:** in one full run of the tests, a rehearsal's gateway answered `channel not found` of a channel whose handshake had begun, until the link's opening gave up. Its logs were lost, and 24 more starts passed. Other networks with the same chain id were then running on ports in the lab's range, and a gateway takes any such node at a joiner's port for its own. That would explain it, but so would a wrong answer.
 - On standard nodes with 100 payments a block, a flooding account's admitted payment once waited 22 s.
 - A home that discards results, and has been on the stock `start` and back, answers `not found` for transactions of blocks that it holds.
 - A rehearsal behind sentries counted two payments as sent again after code 0.
